@@ -46,9 +46,9 @@ def array_in(npy):
 
 
 def plain(value: Any) -> Any:
-    """What JSON has in place of a time, or of numpy's numbers, in any input."""
+    """What JSON has in place of a time, or of numpy's numbers, in any input. numpy's times are in UTC."""
     if isinstance(value, np.datetime64):
-        return str(value.astype("datetime64[s]"))
+        return f"{value.astype('datetime64[s]')}Z"
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if not hasattr(value, "tolist"):
@@ -104,6 +104,11 @@ class Run:
         if not model or (fields and fields != tuple(field["name"] for field in model["fields"])):
             model = self._known_model = self.model
         return model
+
+    def _plain(self, value: Any) -> Any:
+        """A run whose start has no zone gives numpy's times on its own clock, and takes them so."""
+        is_local = isinstance(value, np.datetime64) and not (self._described().get("start") or "Z").endswith("Z")
+        return plain(value).rstrip("Z") if is_local else plain(value)
 
     def location(self) -> dict:
         """The options by which the program reaches this run. It raises Refused if another has taken the address."""
@@ -266,7 +271,7 @@ class Run:
         """
         key = str(uuid.uuid4() if key is None or key == "" else key)
         headers = {"Content-Type": "application/json", "Idempotency-Key": key}
-        body = json.dumps(document, default=plain).encode()
+        body = json.dumps(document, default=self._plain).encode()
         try:
             return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
         except BaseException as error:
@@ -307,8 +312,8 @@ class Run:
         old = (is_numbered and self._run_of_lines) or self._connection.run
         if old != self._connection.run:
             raise Refused(412, "the run has been amended since inputs() numbered its lines; call that again")
-        lines = "".join(json.dumps(line, default=plain) + "\n" for line in add)
-        body = json.dumps({"drop": list(map(self._line_shown_as, drop)), "add": lines}, default=plain).encode()
+        lines = "".join(json.dumps(line, default=self._plain) + "\n" for line in add)
+        body = json.dumps({"drop": list(map(self._line_shown_as, drop)), "add": lines}, default=self._plain).encode()
         headers = {"Content-Type": "application/json"} | naming(old)
         last_tick = json.loads(self._connection.request("/v1/amend", body, headers)[1])["last_tick"] or 0
         patience, reached = Patience(self._connection.patience_s), None

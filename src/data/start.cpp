@@ -254,12 +254,14 @@ void plan_branch(const Scenario& scenario, RunSource* source, const cluster::Sta
     is_put_off |= waits;
     return waits ? for_weather : now;
   };
-  const std::vector<protocol::Input> before = is_amended ? excerpt.inputs : std::vector<protocol::Input>{};
+  const std::vector<protocol::Input> before = excerpt.inputs;
   const Acceptance acceptance = source != nullptr && !resumes ? Acceptance::offered : scenario.acceptance;
   if (!arguments.weather.empty()) add_weather(scenario, arguments.weather, for_weather, excerpt.inputs);
   InputOrder order(std::move(excerpt.inputs));
   if (!arguments.inputs.empty())
     add_further_inputs(scenario, arguments, acceptance, past, now > 0 ? usual_tick : nullptr, order);
+  if (acceptance == Acceptance::offered && order.lines().size() > before.size())
+    grid::require_weather_to_stand(*scenario.kernel, before, *scenario.kernel, order.inputs());
   if (is_put_off) {
     fmt::print(stderr,
                "warning: the what-if changes the weather only from tick {} on, since weather that the run has "

@@ -3,8 +3,10 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
-from cluster import ROOT, tickgrid
+import tickgrid as client
+from cluster import ROOT, TIMEOUT_S, tickgrid
 from fires import CALM, write_scenario
 from osgeo import gdal
 from snapshots import succeed
@@ -54,6 +56,25 @@ def test_a_stations_new_table_goes_on_from_the_runs_fuel(tmp_path, more):
     assert outcome("reference", having(station(-72, 1)), "--inputs", log_of(tmp_path, *tables)) == right
 
 
+@pytest.mark.parametrize(
+    "rain, old_mm, new_mm, joined_mm",
+    [("rain_since_last_mm", (0, 0), (6, 0), (0, 6, 0)), ("rain_so_far_mm", (0, 6), (6, 6), (0, 6, 6))],
+    ids=["its own rain", "the rain of the line that it replaces"],
+)
+def test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour(tmp_path, rain, old_mm, new_mm, joined_mm):
+    def lines(first, airs, mm):
+        rows = (f"{first + n},{air},8,270,{depth}\n" for n, (air, depth) in enumerate(zip(airs, mm)))
+        return f"hours_since_start,temp_c,rh_pct,wind_mph,wind_from_deg,{rain}\n" + "".join(rows)
+
+    def having(text):
+        (tmp_path / "pine.csv").write_text(text)
+        return scenario(tmp_path, 60, dict(file="pine.csv") | LIVE, hold_last_weather=True)
+
+    dry, wet, damp = "32,15", "18,95", "22,40"
+    right = outcome("reference", having(lines(0, (dry, wet, damp), joined_mm)))
+    assert given(having(lines(0, (dry, dry), old_mm)), 0, lines(1, (wet, damp), new_mm), **LIVE) == right
+
+
 def stream(units, speed):
     head = f"RAWS_UNITS: {units}\nRAWS: 2\nYear Mth Day Time Temp RH HrlyPcp WindSpd WindDir CloudCov\n"
     return head + "".join(f"2024 8 1 {hour}00 30 20 0.00 {speed} 270 0\n" for hour in (12, 13))
@@ -77,6 +98,17 @@ def test_a_new_tables_winds_are_brought_from_its_own_height_to_the_runs(tmp_path
         assert "set wind_height, beside" in burnt(height, text)
         at_20_ft, at_10_m = (burnt(height, text, wind_height=own) for own in ("20ft", "10m"))
         assert at_20_ft == burnt(None, text, wind_height="20ft") > at_10_m == burnt(None, text, wind_height="10m")
+
+
+def test_a_scenario_at_another_height_refuses_a_producers_winds_at_20_ft(tmp_path):
+    (tmp_path / "pine.wxs").write_text(stream("English", 12))
+
+    def at(height):
+        weather = dict(file="pine.wxs") | LIVE
+        return outcome("reference", scenario(tmp_path, 4, weather, time_zone="UTC", wind_height=height))
+
+    assert " " not in at("20ft")
+    assert "its producer's winds are at 20ft" in at("10m")
 
 
 def test_a_toml_gives_its_files_zone_and_height(tmp_path):
@@ -244,3 +276,48 @@ def test_what_is_lifted_or_replaced_no_longer_limits_a_live_wind(tmp_path):
     ]:
         assert "or less" in outcome("reference", path, "--inputs", log_of(tmp_path, (0, harsh), (2, gale)))
         assert " " not in outcome("reference", path, "--inputs", log_of(tmp_path, (0, harsh), (1, mild), (2, gale)))
+
+
+GALE = dict(kind="wind", speed_m_s=16, from_deg=270, hold=True)
+HARSH, MILD = (dict(kind="controls", spread_factors=factors) for factors in (dict(others=10), {}))
+
+
+def bearing_a_gale(folder, ticks):
+    return scenario(folder, ticks, CALM | dict(m1_pct=9, mherb_pct=90), tick_s=600)
+
+
+def test_no_amendment_leaves_a_wind_that_the_tick_cannot_follow(up, tmp_path):
+    planned = log_of(tmp_path, (0, HARSH), (1, MILD), (3, GALE))
+    cluster = up(bearing_a_gale(tmp_path, 4), 1, inputs=planned, tick_ms=0)
+    cluster.finish()
+
+    def amended(*words):
+        return tickgrid("amend", "--dir", cluster.run_dir, *words)
+
+    for words in [("--drop", 1), ("--add", log_of(tmp_path, (2, HARSH)))]:
+        assert "the run's input of tick 3 would then be refused" in amended(*words).stderr
+    assert amended("--drop", 0).returncode == 0
+
+
+def test_no_new_weather_comes_before_a_planned_wind_that_the_tick_could_then_not_follow(up, tmp_path):
+    cluster = up(bearing_a_gale(tmp_path, 20), 1, inputs=log_of(tmp_path, (15, GALE)), tick_ms=600_000)
+    cluster.await_tick(0)
+    reply = cluster.gateway.request("POST", "/v1/inputs", json.dumps(HARSH), {"Content-Type": "application/json"})
+    assert reply.status == 400 and b"input of tick 15 would then be refused" in reply.body
+    cluster.gateway.add_input(MILD, "mild")
+
+    succeed("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "now")
+    what_if = ["--from", tmp_path / "now", "--ticks=20", "--inputs", log_of(tmp_path, (5, HARSH))]
+    assert "input of tick 15 would then be refused" in outcome("forecast", *what_if, "--out", tmp_path / "out")
+
+
+@pytest.mark.parametrize("zone", [dict(time_zone="-07:00"), {}], ids=["with a zone", "with none"])
+def test_a_time_that_the_client_gave_is_the_same_time_when_it_is_sent_back(up, tmp_path, zone):
+    more = dict(start="2024-08-01T12:00", places=[dict(name="Town", x=50, y=100)]) | zone
+    cluster = up(scenario(tmp_path, **more), 1, tick_ms=600_000)
+    cluster.await_tick(0)
+    run = client.Run(cluster.gateway.url, patience_s=TIMEOUT_S)
+    start = run.place("Town").time.values[0]
+    bands = [dict(time=start + np.timedelta64(hours, "h"), wind_m_s=3, wind_from_deg=45) for hours in range(3)]
+    run.send(dict(kind="forecast", bands=bands))
+    assert run.inputs()[-1]["input"]["bands"][0]["time"] == run.model["start"]

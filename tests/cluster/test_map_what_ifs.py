@@ -10,7 +10,7 @@ from test_map_forecasts import BREAK, at_rest, computed
 pytestmark = pytest.mark.usefixtures("own_cache")
 
 
-@pytest.mark.parametrize("case", ["tried_lines", "too_late", "cancelled", "phone"])
+@pytest.mark.parametrize("case", ["tried_lines", "too_late", "from_the_present", "cancelled", "phone"])
 def test_a_what_if_is_never_taken_for_the_run(up, tmp_path, case):
     visit(at_rest(up, tmp_path), "what_ifs.cjs", case, state="finished")
 

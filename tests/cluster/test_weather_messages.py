@@ -166,6 +166,7 @@ READ = {
     "a stale index": lambda f: f.grib(f.wind(), index="1:0:d=2024080100:REFC:entire atmosphere:anl:\n"),
     "stale statistics": Files.after_yesterdays,
     "times in names": lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC")),
+    "times with a zone": lambda f: f.geotiff(*(f"wind speed 2024-08-01 0{hour}:00-07:00" for hour in (4, 5, 6))),
     "times in tags": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00:00Z")),
     "valid times beside leads": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00Z", forecast_hour="6")),
 }
@@ -177,6 +178,10 @@ REFUSED = {
     "has another north": lambda f: f.grib(f.message(UGRD, 6, True), f.message(VGRD, 0)),
     "messages on different grids": lambda f: f.grib(f.wind(hour=11), f.wind(east_m=9000)),
     '"wind speed 2024-08-01 11:00" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00"), band_s=3600),
+    "may be a period": lambda f: f.geotiff(*(f"wind speed 2024-08-01 {n}:00-{n + 1}:00" for n in (11, 12, 13))),
+    '11:00 UTC +2" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC +2")),
+    '11:00Z T+6" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00Z T+6")),
+    '"fxx=6" in band 1': lambda f: f.geotiff(tags=dict(time="2024-08-01T{}:00Z", fxx="6")),
     '"wind speed 1 Aug 11" in band 1': lambda f: f.geotiff(*hourly("wind speed 1 Aug {}"), band_s=3600),
     '"forecast_hour=11" in band 1': lambda f: f.geotiff(tags=dict(forecast_hour="{}"), band_s=3600),
     '"forecast_hour=6" in band 1': lambda f: f.geotiff(tags=dict(forecast_date="2024-08-01T{}:00Z", forecast_hour="6")),

@@ -202,8 +202,8 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     if (running || awaited) return;
     if (!whatIf.isWithin(form.hours.valueAsNumber)) return fail("A what-if begins after the forecast ends. Ask for more hours.");
     fail("");
-    const order = { hours: form.hours.valueAsNumber, members: Number(form.members.value), inputs: whatIf.lines(), places: places() };
     try {
+      const order = { hours: form.hours.valueAsNumber, members: Number(form.members.value), places: places(), inputs: await whatIf.lines() };
       awaited = (await (await requestDesk("v1/forecasts", { method: "POST", body: JSON.stringify(order) })).json()).id;
       byId("order-progress").hidden = false;
     } catch (error) {

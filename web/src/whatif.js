@@ -1,5 +1,6 @@
 // The inputs that are only tried: the next forecast is computed with them and without, and the run never hears of them.
 import { byId, element } from "./dom.js";
+import { getStatus } from "./gateway.js";
 import { landscapeOf } from "./grid.js";
 import { inputInWords, markLayer } from "./marks.js";
 
@@ -7,7 +8,7 @@ const COLOUR = "#fde047";
 const MOST_HOURS = 72;
 
 /**
- * `lines` gives them as the lines of --inputs, and `isWithin` says whether all begin within so many hours.
+ * `lines` resolves to them as lines of --inputs, counted from where a forecast starts, and `isWithin` says whether all begin within so many hours.
  * `show` takes the inputs with which the fire on the map was computed. No others are drawn, unless the user points at them.
  */
 export function keepWhatIf(map, model, run) {
@@ -37,10 +38,13 @@ export function keepWhatIf(map, model, run) {
     byId("compute").textContent = tried.length ? "Compare" : "Forecast";
   };
   draw();
-  const lineOf = ({ input, hours }) => ({ input, ...(hours > 0 && { tick: run.tick + 1 + Math.ceil((hours * 3600) / model.tick_s) }) });
+  const lines = async () => {
+    const present = tried.some(({ hours }) => hours > 0) && (await getStatus()).present_tick;
+    return tried.map(({ input, hours }) => ({ input, ...(hours > 0 && { tick: present + 1 + Math.ceil((hours * 3600) / model.tick_s) }) }));
+  };
   return {
     add: (input) => draw(tried.push({ input, hours: 0 })),
-    lines: () => tried.map(lineOf),
+    lines,
     isWithin: (length) => tried.every(({ hours }) => hours < length),
     show: (entries) => mark(entries.map(({ input }) => input)),
   };

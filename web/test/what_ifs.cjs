@@ -67,6 +67,19 @@ const CASES = {
     assert.match(await page.textContent("#order-problem"), /begins after the forecast ends/);
   },
 
+  /** The status is as that of a run that follows the clock, and has fallen behind it. */
+  async from_the_present(page) {
+    await page.route("**/v1/status*", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), present_tick: 500 } }));
+    await open(page);
+    await tryBreak(page, 500);
+    await page.fill("#tried input", "1");
+    await page.fill("[name=hours]", "3");
+    const { tick_s } = await (await page.request.get(`${url}/v1/model`)).json();
+    const [order] = await Promise.all([page.waitForRequest((one) => one.method() === "POST"), page.click("#compute")]);
+    assert.equal(order.postDataJSON().inputs[0].tick, 501 + 3600 / tick_s);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  },
+
   async passed(page) {
     await open(page);
     await shows(page, "#towns", "Near");

@@ -96,15 +96,19 @@ TIME_IN_WORDS = "|".join(
         r"(?<!\d)((19|20)\d\d[-/.]\d\d?[-/.]\d|\d\d?[-/._]\d\d?[-/._](19|20)\d\d|\d\d?/\d\d?/\d\d)",
         rf"\d[-_ ]?{MONTHS}|(?<![a-z]){MONTHS}[-_. ]*\d",
         r"\d:\d\d|\d[_ ]?([ap]m|z|utc|[pmce][sd]t)(?![a-z])",
+        r"(?<![a-z])t ?\+ ?\d",
         r"\+ ?\d+ ?h|(?<![a-z])(f|fh|fhr|lead|step)[_ =]?0*[1-9]|[1-9]\d*[-_ ]?h(our|r)?s?[_ ](forecast|fcst|lead)",
     ]
 )
 WHOLE_TIME = (
     r"(?<!\d)(\d{4})-?(\d\d)-?(\d\d)[t _](\d\d)(?::?(\d\d))?(?::?(\d\d)(?:\.0+)?)?"
-    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-])"
+    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-]| +[+-] ?\d)"
 )
+# A day, and the times at which a period of it begins and ends.
+PERIOD = r"(?<!\d)(\d{4}-?\d\d-?\d\d)[t _](\d\d:?\d\d)[ _]?-(\d\d:?\d\d)(?![a-z\d+-])"
 # The tags that say when a raster holds. TIFFTAG_DATETIME is when it was saved.
 TAGS_OF_TIMES = (
     r"(nc_global#)?(valid.*(time|date|at|from)(_?utc)?|(date_?)?time(stamp)?(_?utc)?|forecast_?(time|date|hour|period)"
-    r"|lead(_?time)?|(system[:_])?time_start|start_?time|time_coverage_start)|date|valid"
+    r"|lead(_?time)?|step|f(xx|hr?)|(system[:_])?time_start|start_?time|time_coverage_start)"
+    r"|date|valid"
 )

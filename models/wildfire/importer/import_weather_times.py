@@ -9,7 +9,7 @@ from datetime import datetime, timedelta
 
 from import_coordinates import Coordinate, bounds_of, coordinates_of
 from import_grib import period_s_of
-from import_labels import GRIB_TEMPLATES, TAGS_OF_TIMES, TIME_IN_WORDS, WHOLE_TIME
+from import_labels import GRIB_TEMPLATES, PERIOD, TAGS_OF_TIMES, TIME_IN_WORDS, WHOLE_TIME
 from import_layers import Layer
 from import_messages import Options
 
@@ -101,6 +101,15 @@ def time_in(text: str) -> datetime | None:
     return None
 
 
+def are_periods(texts: set[str]) -> bool:
+    """Such as 12:00-13:00, which reads as a time and its zone. forecast_times.cpp judges a table's times likewise."""
+    found = sorted(parts.groups() for text in texts if (parts := re.search(PERIOD, text.lower())))
+    if len({end for *_, end in found}) > 2:
+        return True
+    overlaps = any(day == later[0] and end > later[1] for (day, _, end), later in itertools.pairwise(found))
+    return bool(found) and all(begin < end for _, begin, end in found) and not overlaps
+
+
 def is_mean_over_time(layer: Layer) -> bool:
     methods = re.findall(r"((?:\w+: *)+)(\w+)", layer.metadata.get("cell_methods", "").lower())
     others = [layer.metadata.get(label, "").lower() for label in LABELS_OF_MEANS]
@@ -119,6 +128,7 @@ def check_times(bands: list[Layer], options: Options) -> None:
 
     written = [texts_with_times(layer) for layer in bands]
     is_vouched_for = any(text in ignored for texts in written for text in texts)
+    has_periods = are_periods({text for texts in written for text in texts})
     for layer, texts in zip(bands, written):
         dates = [one for one in coordinates_of(layer) if is_a_date(one)]
         if is_mean_over_time(layer) and dates and not any(bounds_of(layer, one) for one in dates):
@@ -127,6 +137,9 @@ def check_times(bands: list[Layer], options: Options) -> None:
             refuse(layer, label, cause, "in the weather's table")
         if dates or "GRIB_VALID_TIME" in layer.metadata or is_vouched_for:
             continue
+        for text in (text for text in texts if has_periods and re.search(PERIOD, text.lower())):
+            cause = "which may be a period; write its beginning as in 2024-08-01T14:00Z. Or, to time the bands yourself"
+            refuse(layer, text, cause, "in the weather's table")
         layer.written_times = {time for text in texts if (time := time_in(text))}
         # Beside a lead, or a time that cannot be read, any other time may be that of issue.
         is_settled = any(time_in(text) and "valid" in text.lower() for text in texts)

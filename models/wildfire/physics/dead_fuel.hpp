@@ -24,9 +24,10 @@ using DeadFuel = std::array<double, 3>;
 struct EarlierFuel {
   double time_s = 0;
   DeadFuel moisture_pct = {};
+  double rain_mm = 0;  ///< since the line before
 };
 
-/// At each reading. They are in order, and not none. `earlier` is no later than the first.
+/// At each reading. They are in order, and not none. `earlier` is before the first.
 std::vector<DeadFuel> dead_moistures_pct(std::span<const Air> readings, const std::optional<EarlierFuel>& earlier = {});
 
 /// What the fire is given of one of those.

@@ -154,6 +154,8 @@ struct OtherMoistures {
   std::map<std::string_view, std::vector<double>> pct;
   /// The same before rounding, for those that were worked out from the air.
   std::map<std::string_view, std::vector<double>> exact_pct;
+  /// Empty unless some were.
+  std::vector<Air> air;
 };
 
 OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& times, const Doubt& doubt) {
@@ -164,6 +166,7 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& ti
                                file.is_news ? "give the rain since the line before" : "set wildfire.start"));
     reset_s = *times.midnight_s + 3600 * hour->number(0, 24);
   }
+  const double first_s = times.rows_s.front();
   OtherMoistures others;
   for (std::size_t kind = 0; kind < kMoistureKeys.size(); ++kind) {
     const std::string_view key = kMoistureKeys[kind];
@@ -173,9 +176,12 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& ti
     if (csv.has(key)) continue;
     if (given) {
       others.pct[key].assign(csv.rows(), given->number(0, 400));
-    } else if (const auto air = kind <= kDead100h ? read_air(csv, times.rows_s, reset_s, doubt) : std::vector<Air>();
-               !air.empty()) {
-      for (const DeadFuel& dead_pct : dead_moistures_pct(air, file.earlier.latest_by(times.rows_s.front()))) {
+      continue;
+    }
+    if (kind <= kDead100h && others.air.empty())
+      others.air = read_air(csv, times.rows_s, reset_s, file.earlier.rain_mm_at(first_s), doubt);
+    if (kind <= kDead100h && !others.air.empty()) {
+      for (const DeadFuel& dead_pct : dead_moistures_pct(others.air, file.earlier.latest_before(first_s))) {
         others.pct[key].push_back(to_tenths(dead_pct[kind]));
         others.exact_pct[key].push_back(dead_pct[kind]);
       }
@@ -230,6 +236,7 @@ Readings read_file(const File& file, Calendar& calendar, const Doubt& doubt) {
     if (const Milliseconds start_ms = clamped_ms(times.rows_s[row]); start_ms < kNeverMs)
       readings.lines[start_ms] = reading;
     EarlierFuel& fuel = readings.fuel.emplace_back(EarlierFuel{times.rows_s[row]});
+    if (!others.air.empty()) fuel.rain_mm = others.air[row].rain_mm;
     for (const FuelClass dead : {kDead1h, kDead10h, kDead100h}) {
       const auto exact = others.exact_pct.find(kMoistureKeys[dead]);
       fuel.moisture_pct[dead] = exact != others.exact_pct.end() ? exact->second[row] : reading.moisture_pct[dead];

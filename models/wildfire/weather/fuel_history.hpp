@@ -17,22 +17,29 @@ inline void drop_before(double time_s, std::vector<EarlierFuel>& lines) {
 
 class FuelHistory {
  public:
-  /// The latest by that time. Nothing unless the history began before it, as a table then knows as much itself.
-  std::optional<EarlierFuel> latest_by(double time_s) const {
-    if (lines_->empty() || lines_->front().time_s >= time_s) return std::nullopt;
-    return *std::prev(std::ranges::upper_bound(*lines_, time_s, {}, &EarlierFuel::time_s));
+  /// A line of that very time is about to be replaced.
+  std::optional<EarlierFuel> latest_before(double time_s) const {
+    const auto later = first_from(time_s);
+    return later != lines_->begin() ? std::optional(*std::prev(later)) : std::nullopt;
+  }
+  double rain_mm_at(double time_s) const {
+    const auto line = first_from(time_s);
+    return line != lines_->end() && line->time_s == time_s ? line->rain_mm : 0;
   }
 
   /// These are in order, and take the place of all from the first of them on.
   void replace_by(std::span<const EarlierFuel> later) {
     if (later.empty()) return;
-    std::vector lines(lines_->begin(),
-                      std::ranges::lower_bound(*lines_, later.front().time_s, {}, &EarlierFuel::time_s));
+    std::vector lines(lines_->begin(), first_from(later.front().time_s));
     lines.insert(lines.end(), later.begin(), later.end());
     lines_ = std::make_shared<const std::vector<EarlierFuel>>(std::move(lines));
   }
 
  private:
+  std::vector<EarlierFuel>::const_iterator first_from(double time_s) const {
+    return std::ranges::lower_bound(*lines_, time_s, {}, &EarlierFuel::time_s);
+  }
+
   std::shared_ptr<const std::vector<EarlierFuel>> lines_ = std::make_shared<const std::vector<EarlierFuel>>();
 };
 

@@ -206,7 +206,7 @@ std::string not_understood(const std::string& heading) {
 }  // namespace
 
 std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                                 const Doubt& doubt) {
+                                 double first_mm, const Doubt& doubt) {
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
       Column column{station, gauge.name + unit, unit, times_s, reset_s, doubt, {}};
@@ -217,6 +217,7 @@ std::vector<double> read_rain_mm(const Csv& station, std::span<const double> tim
         column.mm.push_back((unit == "in" ? 25.4 : 1) * depth);
       }
       column.mm = gauge.fallen_mm(column);
+      if (gauge.fallen_mm == so_far) column.mm.front() = first_mm;
       refuse_deluge(column);
       return std::move(column.mm);
     }

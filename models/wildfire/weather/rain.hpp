@@ -7,8 +7,9 @@
 namespace tickgrid::models::fire {
 
 /// For each line, what has fallen since the one before. Throws a UserError if a column of rain is not understood, or
-/// may as well be a running total. `reset_s` is any of the times, a day apart, at which a total begins anew.
+/// may as well be a running total. `reset_s` is any of the times, a day apart, at which a total begins anew. A
+/// total's first line tells nothing, and gets `first_mm`.
 std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                                 const Doubt& doubt);
+                                 double first_mm, const Doubt& doubt);
 
 }  // namespace tickgrid::models::fire

@@ -191,7 +191,10 @@ double factor_for_height(const Csv& csv, const std::string& usual_height, const 
                          csv.place(row, heading) + " is " + csv.quoted(row, heading));
     }
   }
-  if (stated.empty() && usual_height == "10m") stated[usual_height] = "its producer's winds are at 10m";
+  const bool has_column = !stated.empty();
+  // New weather has a setting of its own, but a scenario's may be meant for its live winds.
+  if (!has_column && (usual_height == "10m" || (usual_height == "20ft" && !rules.news_height)))
+    stated[usual_height] = "its producer's winds are at " + usual_height;
   const std::string setting = rules.advice_about_height() + " ";
   const bool is_told = stated.size() == 1 && !stated.contains("") && rules.wind_height.empty();
   if (is_told && rules.news_height) return factor_between(stated.begin()->first, *rules.news_height);
@@ -200,7 +203,8 @@ double factor_for_height(const Csv& csv, const std::string& usual_height, const 
     if (rules.wind_height.empty() ? height == "20ft" : height.empty() || height == rules.wind_height) continue;
     doubt(sign + "; " + setting +
           (height.empty() ? R"(the nearest of "10m", "20ft" and "midflame")" : '"' + height + '"') +
-          ", or convert the winds and remove the column");
+          (has_column ? ", or convert the winds and remove the column"
+                      : ", or give the winds in a table with the headings wind_mph and wind_from_deg"));
   }
   if (!rules.news_height) return 1;
   if (!rules.wind_height.empty()) return factor_between(rules.wind_height, *rules.news_height);

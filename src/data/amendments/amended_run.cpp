@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "data/start.hpp"
+#include "grid/model/weather.hpp"
 #include "os/build.hpp"
 #include "os/forked_call.hpp"
 #include "protocol/coordinator/commands/vetting.hpp"
@@ -29,6 +30,8 @@ InputOrder amended_inputs(const Scenario& scenario, const protocol::Excerpt& run
   }
   const cluster::StartArguments arguments{.inputs = amendment.name_of_added, .inputs_text = amendment.added};
   add_further_inputs(scenario, arguments, acceptance, kNoTick, {}, order);
+  if (acceptance == Acceptance::offered)
+    grid::require_weather_to_stand(*scenario.kernel, run.inputs, *scenario.kernel, order.inputs());
   return order;
 }
 

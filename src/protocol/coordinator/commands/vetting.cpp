@@ -6,6 +6,7 @@
 
 #include "grid/model/activation_trial.hpp"
 #include "grid/model/judge_input.hpp"
+#include "grid/model/weather.hpp"
 #include "grid/pages/paged_file.hpp"
 #include "grid/tiles/tiles.hpp"
 #include "protocol/coordinator/leader_model.hpp"
@@ -380,10 +381,15 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
                 const Sandbox& sandbox, const Enclosures& enclosures, std::span<const Input> later) {
   const Foresight foresee = [&](const Kernel& so_far) {
+    const auto whole = [&] {
+      std::unique_ptr<Kernel> with = with_later(so_far, later);
+      grid::require_weather_to_stand(model, later, so_far, later);
+      return with;
+    };
     if (sandbox)
-      sandbox([&] { look_ahead(*with_later(so_far, later), inputs.front().tick, last_tick, room); }, {});
+      sandbox([&] { look_ahead(*whole(), inputs.front().tick, last_tick, room); }, {});
     else
-      with_later(so_far, later);
+      whole();
   };
   const bool has_parts = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.parts.empty(); });
   // Looking ahead is costly, so it is tried for each input only once it has failed for them all together.

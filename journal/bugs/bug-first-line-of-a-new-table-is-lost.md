@@ -1,0 +1,13 @@
+# The first line of a station's new table did not reach the fuel
+
+**Found by** a model that tested the wildfire's inputs.
+
+**How it showed.** The run's table had a line for the hour with which the new one began. The new line's rain and humidity were dropped in silence, and the fire ran on where one joined table stopped it.
+
+**Cause.** The new table went on from the fuel of the very line that it replaced, so its first line had no time in which to act.
+
+**Fix.** It goes on from the last line before. A running total says nothing of its first line's rain, so that line keeps the rain of the one that it replaces.
+
+**Test.** `test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour`.
+
+**Cost.** None. No release has gone on from a run's fuel, so no stored run changes.
