@@ -17,3 +17,8 @@ A log that is founded again after a real loss has another id, so true marks stil
 
 A branch could also acknowledge an input up to 2 s before the `final` of its origin was removed. There were two rules for whose link it is: the node's knew the origin, and the gateway's did not.
 They are one now. The node's also missed an origin with no tick, whose name has `none` and not -1. The test is in `snapshot_links_test.cpp`.
+
+## Why a false mark with no name stays
+
+No build since the fix writes a false mark. An older one that names no run has the bytes of a true one, which a machine writes if it polls no gateway.
+To ignore it would let a branch whose disks are all empty begin again without its inputs. So the run waits, and its status names the file to delete.

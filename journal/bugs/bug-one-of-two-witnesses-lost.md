@@ -23,3 +23,6 @@ Only the word that B will not return rules that out. To keep C listed while it i
 | B notes a clean exit, and A may take C back only if it saw none | A and B could then no longer resume after both had crashed, nor after a restart of A while B was cut off. |
 | A and C run ticks, but acknowledge nothing | The old A and B could later bind an input to a tick that was published. |
 | C stays listed | Every restart without it would need the word. |
+
+**Looked at once more, to make the other choice.** A and C could go on, at no risk of loss, if A and B alone never resumed without C or the operator's word.
+But a drained machine's disk is promised not to be needed. Every restart after a machine has left for good would then wait, where now only a loss does. So the choice stays.
