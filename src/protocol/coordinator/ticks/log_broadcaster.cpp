@@ -161,6 +161,9 @@ void LogBroadcaster::announce(Instant now) {
   for (const ReplicaSet* head : top_of_tree(*schedule.newest().shards, context_.options.ids_per_machine)) {
     for (const Member* member : head->members) {
       context_.effects.send(member->address, Lane::control, update);
+      // An image needs nothing before it. The note of a process that has since taken the address must stay.
+      if (restart && update.delta.size() > kMostRepeatedBytes && context_.detector.heartbeat_of(*member) != nullptr)
+        under_way_[member->address] = {member->incarnation, entry.index, now};
       // It arrives just behind what is on its way, so it need not be repeated either.
       UnderWay* earlier = under_way_to(*member, position_of(*member));
       if (earlier != nullptr && successor(earlier->through) == entry.index) earlier->through = entry.index;

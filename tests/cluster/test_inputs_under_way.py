@@ -1,6 +1,12 @@
-"""A leader sends a worker a large input that is on its way to it twice already."""
+"""A leader does not send a worker a large input that is on its way to it twice already.
 
-from showing import assert_story_holds, known
+These are transcripts whose input is too long for a file of their own.
+"""
+
+import subprocess
+from pathlib import Path
+
+from harness.local import ROOT, TICKGRID
 
 LARGE_INPUT = '{"spot": {"rounds": 1, "keys": [[0, 2000, 2000, 10, 0]]}' + " " * 40_000 + "}"
 
@@ -36,11 +42,17 @@ expect no coordinator0 -> worker1 ScheduleUpdate image
 """
 
 
-@known("expect no coordinator0 -> worker0", "K68: what goes down the tree is not noted as under way", strict=True)
+def assert_story_holds(folder, story):
+    (folder / "story.txt").write_text(story.replace("scenarios/", f"{ROOT}/tests/transcripts/scenarios/"))
+    result = subprocess.run(
+        [Path(TICKGRID).with_name("transcripts"), folder / "story.txt"], capture_output=True, text=True
+    )
+    assert result.returncode == 0, result.stdout[-300:]
+
+
 def test_an_input_that_an_image_has_repeated_is_not_sent_again(tmp_path):
     assert_story_holds(tmp_path, AFTER_A_RESTART)
 
 
 def test_a_process_at_a_dead_joiners_address_is_sent_no_other_image(tmp_path):
-    """The control: what the leader sends directly is noted."""
     assert_story_holds(tmp_path, TO_A_JOINERS_SUCCESSOR)
