@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
+#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
 #include "base/hash.hpp"
@@ -9,6 +11,7 @@
 #include "grid/windows/survey.hpp"
 #include "http/formats/json.hpp"
 #include "http/routes/handlers.hpp"
+#include "net/sockets.hpp"
 #include "protocol/timing/clients.hpp"
 
 namespace tickgrid::http {
@@ -28,18 +31,41 @@ struct Parts {
   bool is_incomparable = false;
 };
 
+/// All that an input waits for counts towards one kCommandTimeout. The time to receive and condense it does not.
+struct Patience {
+  Instant since = net::clock_now();
+
+  Instant deadline() const { return since + protocol::kCommandTimeout; }
+  static Problem problem(std::string_view awaited) {
+    return {503, fmt::format("the input has waited too long for {}, and is not applied; send it again", awaited)};
+  }
+};
+
+Task<std::shared_ptr<const Reply>> ask_in_time(Services& services, const Request& request, gateway::Request question,
+                                               Patience patience, std::string_view awaited) {
+  const std::function<bool()> gives_up = [&] {
+    return net::clock_now() >= patience.deadline() || (request.is_abandoned && request.is_abandoned());
+  };
+  try {
+    co_return co_await services.gateway.ask(std::move(question), gives_up);
+  } catch (const boost::system::system_error&) {
+    if (net::clock_now() < patience.deadline()) throw;
+    throw Patience::problem(awaited);
+  }
+}
+
 /// `logged` is the input that has the request's key. Another build may have condensed it, and under laxer rules.
-Task<Parts> condense(const Services& services, const Request& request, std::optional<protocol::Input> logged) {
+Parts condense(const Services& services, const Request& request, std::optional<protocol::Input> logged) {
   if (request.is_abandoned && request.is_abandoned()) throw Problem(503, "the client has closed the connection");
   const auto begins_value = [](char letter) { return letter == ',' || letter == '[' || letter == '{'; };
   if (std::ranges::count_if(request.body, begins_value) > kMaxLargeValues)
     throw Problem(413, fmt::format("an input may hold {} values", kMaxLargeValues));
   std::vector<std::string> inputs(1, minify(request.body));
-  if (inputs[0].size() <= kMaxInputBytes) co_return Parts{std::move(inputs)};
+  if (inputs[0].size() <= kMaxInputBytes) return Parts{std::move(inputs)};
   const u64 hash = hash_text(inputs[0]);
   if (logged && logged->body_hash == hash) {
     inputs[0] = std::move(logged->json);
-    co_return Parts{std::move(inputs), hash};
+    return Parts{std::move(inputs), hash};
   }
   const bool lacks_hash = logged && !logged->body_hash;
   try {
@@ -51,14 +77,53 @@ Task<Parts> condense(const Services& services, const Request& request, std::opti
   }
   if (lacks_hash && (inputs.empty() || inputs.back() != logged->json)) {
     inputs.assign(1, logged->json);
-    co_return Parts{.inputs = std::move(inputs), .is_incomparable = true};
+    return Parts{.inputs = std::move(inputs), .is_incomparable = true};
   }
   if (inputs.empty() || std::ranges::any_of(inputs, [](const std::string& one) { return one.size() > kMaxInputBytes; }))
     throw Problem(413, fmt::format("an input of this kind may hold {} bytes", kMaxInputBytes));
-  co_return Parts{std::move(inputs), hash};
+  return Parts{std::move(inputs), hash};
 }
 
-Task<Parts> parts_of(Services& services, const Request& request, const std::string& key) {
+/// One thread condenses all inputs.
+Task<Parts> condense_in_turn(Services& services, const Request& request, std::optional<protocol::Input> logged,
+                             Patience& patience) {
+  struct Turn {
+    explicit Turn(const asio::any_io_executor& executor) : timer(executor) {}
+
+    asio::steady_timer timer;
+    /// Whoever sets it decides: the thread begins, or the request gives up.
+    std::atomic<bool> is_decided = false;
+    bool is_over = false;
+    Duration took{};
+    Parts parts;
+    std::exception_ptr error;
+  };
+  const asio::any_io_executor executor = co_await asio::this_coro::executor;
+  const auto turn = std::make_shared<Turn>(executor);
+  asio::post(services.condenser, [&, turn, executor] {
+    if (turn->is_decided.exchange(true)) return;
+    const Instant began = net::clock_now();
+    try {
+      turn->parts = condense(services, request, std::move(logged));
+    } catch (...) {
+      turn->error = std::current_exception();
+    }
+    turn->took = net::clock_now() - began;
+    asio::post(executor, [turn] {
+      turn->is_over = true;
+      turn->timer.cancel();
+    });
+  });
+  for (turn->timer.expires_at(patience.deadline()); !turn->is_over; turn->timer.expires_at(kNever)) {
+    co_await turn->timer.async_wait(asio::as_tuple(asio::use_awaitable));
+    if (!turn->is_decided.exchange(true)) throw Patience::problem("other large inputs to be read");
+  }
+  if (turn->error) std::rethrow_exception(turn->error);
+  patience.since += turn->took;
+  co_return std::move(turn->parts);
+}
+
+Task<Parts> parts_of(Services& services, const Request& request, const std::string& key, Patience& patience) {
   if (request.body.size() <= kMaxInputBytes) co_return Parts{std::vector<std::string>(1, minify(request.body))};
   std::optional<protocol::Input> logged;
   if (!key.empty()) {
@@ -66,17 +131,16 @@ Task<Parts> parts_of(Services& services, const Request& request, const std::stri
     const auto look = [key](const gateway::Gateway& gateway) { return gateway.input_with_key(key); };
     logged = co_await services.gateway.inspect(look);
   }
-  co_return co_await asio::co_spawn(services.condenser, condense(services, request, std::move(logged)),
-                                    asio::use_awaitable);
+  co_return co_await condense_in_turn(services, request, std::move(logged), patience);
 }
 
 Task<Survey> read_survey(const Kernel& model, grid::Window window, const gateway::Cells& cells) {
   co_return grid::survey_from(cells.parts, window, model, cells.tick);
 }
 
-Task<Survey> survey_through(Services& services, const Request& request, grid::Window window) {
+Task<Survey> survey_through(Services& services, const Request& request, grid::Window window, Patience patience) {
   const gateway::Request ask = gateway::AskCells{window, 0, request.source};
-  const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
+  const auto reply = co_await ask_in_time(services, request, ask, patience, "the run's cells");
   if (const gateway::Refusal* refusal = reply->refusal())
     throw Problem(503, "the input must be compared with the run's cells, which cannot be read now: " + refusal->detail);
   co_return co_await asio::co_spawn(services.renderers,
@@ -85,7 +149,8 @@ Task<Survey> survey_through(Services& services, const Request& request, grid::Wi
 }
 
 /// Empty if the leader will not weigh the input, or the run has no cells yet.
-Task<Survey> survey_for(Services& services, const Request& request, const std::string& key, const std::string& input) {
+Task<Survey> survey_for(Services& services, const Request& request, const std::string& key, const std::string& input,
+                        Patience patience) {
   if (!grid::may_undo(*services.scenario.kernel, input)) co_return Survey{};
   const auto look = [key](const gateway::Gateway& gateway) -> std::optional<u64> {
     const gateway::Overview run = gateway.overview();
@@ -97,9 +162,9 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
   const std::optional<u64> cells = co_await services.gateway.inspect(look);
   if (!cells) co_return Survey{};
   const grid::Window whole = grid::window_of_survey(*cells);
-  Survey survey = co_await survey_through(services, request, whole);
+  Survey survey = co_await survey_through(services, request, whole, patience);
   const std::optional<grid::Window> closer = grid::closer_window(survey, whole, *cells);
-  if (closer) survey = co_await survey_through(services, request, *closer);
+  if (closer) survey = co_await survey_through(services, request, *closer, patience);
   co_return survey;
 }
 
@@ -108,13 +173,14 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
 Task<Response> post_input(Services& services, const Request& request) {
   const std::string key(request.header("idempotency-key"));
   if (key.size() > kMaxKeyBytes) throw Problem(400, fmt::format("an Idempotency-Key may hold {} bytes", kMaxKeyBytes));
-  Parts parts = co_await parts_of(services, request, key);
+  Patience patience;
+  Parts parts = co_await parts_of(services, request, key, patience);
   std::vector<std::string>& inputs = parts.inputs;
-  const Survey survey = co_await survey_for(services, request, key, inputs.back());
+  const Survey survey = co_await survey_for(services, request, key, inputs.back(), patience);
   protocol::Command::AddInput input{key, std::move(inputs.back()), {}, parts.body_hash, survey};
   inputs.pop_back();
   input.parts = std::move(inputs);
-  const gateway::Request add = std::move(input);
+  const gateway::Request add = gateway::FencedCommand{.action = std::move(input), .arrived_at = patience.since};
   const auto reply = co_await services.gateway.ask(add, request.is_abandoned);
   const Tick tick = reply->get<gateway::Done>().tick;
   const std::string obstacle = co_await services.end_remover.remove_false_ends(protocol::kCommandTimeout);

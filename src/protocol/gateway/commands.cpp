@@ -70,7 +70,9 @@ void Commands::ask(Instant now, RequestId request, FencedCommand command, Answer
     fence = raw(*last_order_) - (arrived_at < last_order_heard_at_ ? 1 : 0);
   Pending& pending = pending_[number ? *number : next_number_++];
   if (pending.request) answers.push_back(unavailable(*pending.request, "a retry with its key has taken its place"));
-  pending = {request, std::move(action), now, now + timeout, fence, is_fenced_by_client};
+  // An input may have waited already, for its turn or its survey.
+  const Instant since = std::holds_alternative<Command::AddInput>(action) ? std::min(now, arrived_at) : now;
+  pending = {request, std::move(action), now, since + timeout, fence, is_fenced_by_client};
 }
 
 void Commands::note_last_order(Instant now, LogIndex entry) {

@@ -1,5 +1,6 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
+#include "protocol/timing/clients.hpp"
 #include "stage.hpp"
 
 namespace tickgrid::protocol::gateway {
@@ -20,6 +21,14 @@ class GatewayFollows : public Stage {
     return text;
   }
 };
+
+TEST_F(GatewayFollows, WhatAnInputHasWaitedAlreadyCountsTowardsItsTimeout) {
+  ask(FencedCommand{.action = Command::AddInput{"key", "{}"}, .arrived_at = now - 5s});
+  wait(kCommandTimeout - 5s - 1ms);
+  EXPECT_THAT(gateway.take_answers(), IsEmpty());
+  wait(1ms);
+  EXPECT_EQ(take_answer<Refusal>().kind, Refusal::Kind::unavailable);
+}
 
 TEST_F(GatewayFollows, TheLogFillsAGapInWhatWasPublished) {
   publish({0, 0, 2});
