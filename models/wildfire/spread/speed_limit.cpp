@@ -97,8 +97,14 @@ void SpeedLimit::renew_live_wind(const Weather& weather, Milliseconds now_ms) {
        period != forecast.end() && period->start_ms < end_ms; ++period) {
     const ByClass moisture_pct = weather.extremes(*period).moisture_pct;
     if (!tried.emplace(moisture_pct, period->controls).second) continue;
-    while (live_m_s > 0 && !can_follow(moisture_pct, live_m_s, &weather.factors(*period)))
-      live_m_s = (std::ceil(live_m_s * 10 - 0.5) - 1) / 10;
+    const auto allows = [&](double wind_m_s) { return can_follow(moisture_pct, wind_m_s, &weather.factors(*period)); };
+    if (live_m_s <= 0 || allows(live_m_s)) continue;
+    int allowed_tenths = 0;
+    for (auto refused_tenths = int(std::ceil(live_m_s * 10 - 0.5)); refused_tenths - allowed_tenths > 1;) {
+      const int tenths = (allowed_tenths + refused_tenths) / 2;
+      (allows(tenths / 10.0) ? allowed_tenths : refused_tenths) = tenths;
+    }
+    live_m_s = allowed_tenths / 10.0;
   }
 }
 
