@@ -14,6 +14,20 @@ class Condensing {
   /// has its effect. The others must have none, as a failure may leave them without it. Empty if it cannot be done.
   /// It is asked of a model that has had no input.
   virtual std::vector<std::string> condense(const Settings& input, std::size_t most_bytes) const = 0;
+  /// For one of those others, which was logged in that tick and left without the last: a short input that makes the
+  /// model forget it, and has no effect where it is missing. The run logs that, and puts it in the part's place too.
+  /// Empty if there is none, and the part then keeps its room.
+  virtual std::string cancel(const Settings& /*part*/, Tick /*tick*/) const { return {}; }
+};
+
+/// A live input is tried together with all that are planned for later ticks, which takes long if they are many.
+class Commuting {
+ public:
+  virtual ~Commuting() = default;
+
+  /// Whether the model accepts and does the same if this input is added before those of earlier ticks, or after those
+  /// of later ones. It then need not be added again. The answer must follow from the input alone.
+  virtual bool commutes(const Settings& input) const = 0;
 };
 
 struct NamedPlace {
@@ -127,6 +141,7 @@ struct Extras {
   const Varying* varying = nullptr;
   const Weighing* weighing = nullptr;
   const Forecasting* forecasting = nullptr;
+  const Commuting* commuting = nullptr;
 };
 
 /// A kernel that may have some.

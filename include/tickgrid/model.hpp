@@ -157,6 +157,7 @@ class KernelOf final : public Kernel, public Waking, public Judging, public With
     if constexpr (std::is_base_of_v<Varying, M>) found.varying = &model_;
     if constexpr (std::is_base_of_v<Weighing, M>) found.weighing = &model_;
     if constexpr (std::is_base_of_v<Forecasting, M>) found.forecasting = &model_;
+    if constexpr (std::is_base_of_v<Commuting, M>) found.commuting = &model_;
     return found;
   }
 

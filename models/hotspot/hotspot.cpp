@@ -75,7 +75,7 @@ int list_cells(const Mask& mask, u32* cells) {
   return size;
 }
 
-class Hotspot {
+class Hotspot : public Commuting {
  public:
   static constexpr std::string_view name = "hotspot";
 
@@ -105,6 +105,8 @@ class Hotspot {
   }
 
   IgnitionSite add_input(const Settings& input, Tick tick) { return spots_.add(input["spot"], tick); }
+
+  bool commutes(const Settings& /*input*/) const override { return true; }
 
   bool ignites(Square square, Tick tick) const { return spots_.ignite(square, tick); }
 

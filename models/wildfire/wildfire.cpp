@@ -40,6 +40,7 @@ void compute_fire_type(const Cells& cells, Selection selection, Plane<std::uint8
 class Wildfire : public Waking,
                  public Judging,
                  public Condensing,
+                 public Commuting,
                  public Watching,
                  public Varying,
                  public Weighing,
@@ -151,6 +152,14 @@ class Wildfire : public Waking,
     if (kind == "forecast")
       return GriddedNews::condense(input, most_bytes, behaviour_.landscape(), weather_.calendar());
     return kind == "observed" ? events_.condense_observation(input, most_bytes) : std::vector<std::string>();
+  }
+
+  std::string cancel(const Settings& part, Tick tick) const override { return InputParts::cancellation_of(part, tick); }
+
+  /// Whether new weather can be followed depends on the weather before it.
+  bool commutes(const Settings& input) const override {
+    const std::string kind = input["kind"].text();
+    return kind == "ignite" || kind == "firebreak" || kind == "observed" || kind == "part";
   }
 
   void check_variation() const override { speed_limit_.check_variation(weather_, options_.start_of(ticks_)); }

@@ -66,6 +66,7 @@ void add_coordinator(CommandLine& line) {
   auto [command, coordinator] =
       line.add<cluster::CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
+  command.add_flag("--try-inputs", coordinator.tries_inputs)->group("");
   add_coordinators(command, coordinator.role, "All of them, which spares etcd. An --ending-file needs them");
   add_address(command, "--etcd", coordinator.etcd, "etcd's client addresses, separated by commas")
       ->required()

@@ -33,6 +33,7 @@
 #include "os/steal_meter.hpp"
 #include "os/threads.hpp"
 #include "os/wall_time.hpp"
+#include "protocol/coordinator/commands/trial.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
@@ -169,6 +170,10 @@ int run(const WorkerArguments& worker, scenario::Models models) {
 int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   const RoleArguments& role = coordinator.role;
   const Scenario scenario = set_up_process("coordinator", role, models);
+  if (coordinator.tries_inputs) {
+    os::serve_call(std::bind_front(protocol::run_packed_trial, scenario.kernel));
+    return 0;
+  }
   if (const auto& imported = scenario.kernel->imported; imported && imported->lacks_pages()) {
     throw UserError(fmt::format("{}.pages is missing; a coordinator's machine needs it", imported->files().name));
   }
@@ -187,7 +192,10 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};
-  options.sandbox = [](const auto& work, std::span<std::byte> result) { os::call_in_fork(work, result); };
+  options.sandbox = [](const auto& work, std::span<std::byte> result) {
+    if (!os::try_in_fork(work, result)) throw protocol::NoSandbox{};
+  };
+  options.try_in_new_process = std::bind_front(os::call_in_new_process, "--try-inputs");
   options.incarnation = new_incarnation();
   options.address = host.address();
   options.machine = machine_of(role);

@@ -65,6 +65,8 @@ struct CoordinatorArguments {
   /// So that the status can name those that have yet to start.
   std::vector<std::string> machines;
   bool keeps_stops = false;
+  /// The process only makes one trial for the coordinator that has started it.
+  bool tries_inputs = false;
 };
 
 struct StoreArguments {

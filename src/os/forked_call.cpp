@@ -1,7 +1,9 @@
 #include "os/forked_call.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -21,6 +23,7 @@
 #include <system_error>
 #include <utility>
 
+#include "os/files.hpp"
 #include "os/unique_fd.hpp"
 
 namespace tickgrid::os {
@@ -82,7 +85,55 @@ bool await_end(pid_t child, int patience_ms) {
   return true;
 }
 
-/// Returns the child's status, or nothing if it could not be made, or has stood still and was killed for that.
+/// The child's status, or nothing if it has stood still and was killed for that.
+std::optional<int> await_status(pid_t child, int patience_ms) {
+  const bool ends = await_end(child, patience_ms);
+  if (!ends) ::kill(child, SIGKILL);
+  int status = 0;
+  while (::waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  return ends ? std::optional(status) : std::nullopt;
+}
+
+/// For a child that has not done its work. Throws if that is the work's fault, or else returns what has killed it.
+int signal_from_host(int status, std::chrono::seconds most_processor_time) {
+  if (!WIFSIGNALED(status))
+    throw std::runtime_error(fmt::format("the process that tried it exited with status {}", WEXITSTATUS(status)));
+  const int killed_by = WTERMSIG(status);
+  if (killed_by == SIGXCPU)
+    throw std::runtime_error(fmt::format("trying it took over {} s of processor time", most_processor_time.count()));
+  if (std::ranges::count(kCrashSignals, killed_by) > 0)
+    throw std::runtime_error(fmt::format("the process that tried it was killed by signal {}", killed_by));
+  return killed_by;
+}
+
+std::system_error keeps_being_killed(int signal) {
+  return {std::make_error_code(std::errc::operation_canceled),
+          fmt::format("its process keeps being killed by signal {}, perhaps for memory", signal)};
+}
+
+/// It needs no copy of this process's memory. What it writes is thrown away.
+pid_t run_again(const std::string& argument, int input) {
+  std::vector<std::string> words;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
+  words.push_back(argument);
+  std::vector<char*> argv(words.size() + 1);
+  std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, input, STDIN_FILENO);
+  ::posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  ::posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t child = 0;
+  const int error = ::posix_spawn(&child, "/proc/self/exe", &actions, nullptr, argv.data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::system_category(), "no process can be started");
+  return child;
+}
+
+/// As await_status(), and nothing too if the child could not be made.
 std::optional<int> run_child(const std::function<void()>& body, int patience_ms) {
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
@@ -92,21 +143,16 @@ std::optional<int> run_child(const std::function<void()>& body, int patience_ms)
     // A sanitizer would intercept _exit(), and report the threads that the copy never had as leaked.
     ::syscall(SYS_exit_group, 0);
   }
-  const bool ends = await_end(child, patience_ms);
-  if (!ends) ::kill(child, SIGKILL);
-  int status = 0;
-  while (::waitpid(child, &status, 0) < 0 && errno == EINTR) {
-  }
-  return ends ? std::optional(status) : std::nullopt;
+  return await_status(child, patience_ms);
 }
 
 }  // namespace
 
-void call_in_fork(const std::function<void()>& work, std::span<std::byte> result,
-                  std::chrono::seconds most_processor_time) {
+bool try_in_fork(const std::function<void()>& work, std::span<std::byte> result,
+                 std::chrono::seconds most_processor_time) {
   const std::size_t size = sizeof(Reply) + result.size();
   void* const mapped = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (mapped == MAP_FAILED) return work();
+  if (mapped == MAP_FAILED) return false;
   const std::shared_ptr<Reply> reply(new (mapped) Reply{}, [size](Reply* start) { ::munmap(start, size); });
   const std::span returned(static_cast<std::byte*>(mapped) + sizeof(Reply), result.size());
   const auto body = [&]() noexcept {
@@ -124,21 +170,43 @@ void call_in_fork(const std::function<void()>& work, std::span<std::byte> result
   int killed_by = 0;
   for (const int patience_ms : kPatienceMs) {
     const std::optional<int> status = run_child(body, patience_ms);
-    if (reply->state == Reply::State::returned) return void(std::ranges::copy(returned, result.begin()));
+    if (reply->state == Reply::State::returned) {
+      std::ranges::copy(returned, result.begin());
+      return true;
+    }
     if (reply->state == Reply::State::threw) throw std::runtime_error(reply->error.data());
     // A lock that another thread held at the fork stays locked in the copy, so the next may have more luck.
-    if (!status) continue;
-    if (!WIFSIGNALED(*status))
-      throw std::runtime_error(fmt::format("the process that tried it exited with status {}", WEXITSTATUS(*status)));
-    killed_by = WTERMSIG(*status);
-    if (killed_by == SIGXCPU)
-      throw std::runtime_error(fmt::format("trying it took over {} s of processor time", most_processor_time.count()));
-    if (std::ranges::count(kCrashSignals, killed_by) > 0)
-      throw std::runtime_error(fmt::format("the process that tried it was killed by signal {}", killed_by));
+    if (status) killed_by = signal_from_host(*status, most_processor_time);
   }
-  if (killed_by == 0) return work();
-  throw std::system_error(std::make_error_code(std::errc::operation_canceled),
-                          fmt::format("its process keeps being killed by signal {}, perhaps for memory", killed_by));
+  if (killed_by == 0) return false;
+  throw keeps_being_killed(killed_by);
+}
+
+void call_in_fork(const std::function<void()>& work, std::span<std::byte> result,
+                  std::chrono::seconds most_processor_time) {
+  if (!try_in_fork(work, result, most_processor_time)) work();
+}
+
+/// The request is the child's standard input, which it empties once it has done the work.
+void call_in_new_process(const std::string& argument, std::string_view request) {
+  const UniqueFd file(::memfd_create("request", MFD_CLOEXEC));
+  if (!file || ::pwrite(file.get(), request.data(), request.size(), 0) != std::ssize(request))
+    throw std::system_error(errno, std::system_category(), "no process can be given the request");
+  int killed_by = 0;
+  for (std::size_t attempt = 0; attempt < kPatienceMs.size(); ++attempt) {
+    const std::optional<int> status = await_status(run_again(argument, file.get()), int(in_ms(kMostTimeForCall)));
+    if (::lseek(file.get(), 0, SEEK_END) == 0) return;
+    if (!status) throw std::runtime_error(fmt::format("trying it stood still for {} s", kMostTimeForCall.count()));
+    killed_by = signal_from_host(*status, kMostTimeForCall);
+  }
+  throw keeps_being_killed(killed_by);
+}
+
+void serve_call(const std::function<void(std::string_view request)>& work) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  limit_processor_time(kMostTimeForCall);
+  work(read_required_file("/proc/self/fd/0"));
+  std::ignore = ::ftruncate(STDIN_FILENO, 0);
 }
 
 }  // namespace tickgrid::os

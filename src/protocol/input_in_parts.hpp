@@ -35,4 +35,22 @@ inline std::optional<u64> whole_of_part(std::string_view key) {
   return whole;
 }
 
+inline constexpr std::string_view kCancellationKey = "\ncancels ";
+
+/// For the input that cancels the part at that place among the schedule's inputs. See Condensing::cancel().
+inline std::string key_of_cancellation(std::size_t place) { return fmt::format("{}{}", kCancellationKey, place); }
+
+/// Nothing unless the key is a cancellation's, of this very run.
+inline std::optional<std::size_t> cancelled_place(std::string_view key) {
+  if (!key.starts_with(kCancellationKey)) return std::nullopt;
+  std::size_t place = 0;
+  std::from_chars(key.data() + kCancellationKey.size(), key.data() + key.size(), place);
+  return place;
+}
+
+/// Whether any of them has changed one that came before them.
+inline bool cancels_any(std::span<const Input> inputs) {
+  return std::ranges::any_of(inputs, [](const Input& input) { return cancelled_place(input.key).has_value(); });
+}
+
 }  // namespace tickgrid::protocol

@@ -60,6 +60,8 @@ struct Beginning {
 };
 
 using Sandbox = std::function<void(const std::function<void()>& work, std::span<std::byte> result)>;
+/// What a Sandbox throws if the work cannot run there. It is no std::exception, since those blame the work.
+struct NoSandbox {};
 
 struct CoordinatorOptions {
   CoordinatorId id{};
@@ -119,6 +121,8 @@ struct CoordinatorOptions {
   std::function<Bytes(const ChunkRef&)> read_first_chunk;
   /// Tries a live input where a crash does no harm, and throws if it fails. Without one, the job itself tries it.
   Sandbox sandbox;
+  /// For when that throws NoSandbox: has a new process call run_packed_trial(), and throws likewise.
+  std::function<void(std::string_view trial)> try_in_new_process;
   Tick keep_every = 0;  ///< 0: no checkpoint is kept for going back to
   /// The most that one copy of all the kept checkpoints may take.
   u64 keep_bytes = 16 * 1024 * MiB;

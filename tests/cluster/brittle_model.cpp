@@ -1,5 +1,8 @@
 // A program with one model, which an input can make crash or send a message beyond its reach.
+#include <condition_variable>
 #include <cstdlib>
+#include <mutex>
+#include <thread>
 
 #include "tickgrid/main.hpp"
 #include "tickgrid/model.hpp"
@@ -7,6 +10,33 @@
 namespace {
 
 using namespace tickgrid;
+
+/// It is started once for the process, as a pool is, and lives as long.
+class OwnThread {
+ public:
+  static void ask() {
+    static auto* const one = new OwnThread;
+    std::unique_lock lock(one->mutex_);
+    const std::uint64_t question = ++one->asked_;
+    one->changed_.notify_all();
+    one->changed_.wait(lock, [&] { return one->answered_ >= question; });
+  }
+
+ private:
+  OwnThread() { std::thread(&OwnThread::serve, this).detach(); }
+
+  void serve() {
+    for (std::unique_lock lock(mutex_);; changed_.wait(lock)) {
+      answered_ = asked_;
+      changed_.notify_all();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::uint64_t asked_ = 0;
+  std::uint64_t answered_ = 0;
+};
 
 struct Brittle {
   static constexpr std::string_view name = "brittle";
@@ -19,7 +49,10 @@ struct Brittle {
   static constexpr std::array omits{Optional::habitable, Optional::pages, Optional::describe};
   using Far = std::uint32_t;
 
-  explicit Brittle(const Setup& /*setup*/) {}
+  explicit Brittle(const Setup& setup) {
+    if (const auto given = setup.settings.find("has_thread")) has_thread = given->integer(0, 1) == 1;
+    if (has_thread) OwnThread::ask();
+  }
   static std::uint32_t reach() { return 100; }
   bool ignites(Square square, Tick tick) const {
     if (fault == "crash when foreseen" && tick == from + 3) std::abort();
@@ -27,6 +60,7 @@ struct Brittle {
   }
 
   void add_input(const Settings& input, Tick tick) {
+    if (has_thread) OwnThread::ask();
     if (tick < from) throw UserError("the ticks must not fall");
     fault = input["fault"].text();
     from = tick;
@@ -41,6 +75,7 @@ struct Brittle {
     if (fault == "overreach") tile.send({5000, 0}, Far{});
   }
 
+  bool has_thread = false;
   std::string fault;
   Tick from = 0;
 };

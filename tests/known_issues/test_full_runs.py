@@ -5,8 +5,8 @@ from test_input_limits import small_wildfire, submit
 from test_simulated import assert_passes
 
 
-@pytest.mark.xfail(shows="assert 409 == 200", strict=False, reason="no input ever leaves the log")
-def test_the_parts_of_an_observation_that_was_given_up_take_no_room(start, tmp_path):
+@pytest.mark.xfail(shows="assert 409 == 200", strict=False, reason="K103: no acknowledged input leaves the log")
+def test_parts_that_a_client_has_sent_by_hand_take_no_room(start, tmp_path):
     cluster = start(small_wildfire(tmp_path).read_text(), 1, worker_memory="48MiB")
     cluster.await_tick(3)
     for number in range(100):

@@ -87,13 +87,6 @@ def test_a_reader_of_large_windows_leaves_an_unpaced_run_most_of_its_speed():
     assert_passes("scenario_tests", "AReaderOfLargeWindowsLeavesAnUnpacedRunMostOfItsSpeed", 1)
 
 
-@pytest.mark.xfail(
-    shows="sealed ticks have run out", strict=True, reason="a new leader first gives its model every input"
-)
-def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
-    assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
-
-
 @pytest.mark.xfail(shows=r"gap_ms", strict=False, reason="a slice of a sparse patch ships more than was planned")
 @pytest.mark.parametrize("seed", [5, 15])
 def test_a_fast_fire_behind_thin_links_makes_no_tick_late_with_other_seeds(seed, monkeypatch):
@@ -229,9 +222,9 @@ def test_a_worker_that_is_cut_off_for_a_while_costs_no_rollback():
     assert_passes("scenario_tests", "AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback", 1)
 
 
-@pytest.mark.xfail(shows="the live input is late", strict=True, reason="its trial adds every planned input again")
+@pytest.mark.xfail(shows="the live input is late", strict=True, reason="its trial adds each of those again")
 def test_planned_inputs_do_not_delay_a_live_one():
-    assert_passes("scenario_tests", "PlannedInputsDoNotDelayALiveOne", 1)
+    assert_passes("scenario_tests", "PlannedInputsThatDoNotCommuteDoNotDelayALiveOne", 1)
 
 
 @pytest.mark.xfail(shows="the replacement is displaced", strict=True, reason="no one process has links from both")

@@ -1,9 +1,11 @@
 #include "timed_model.hpp"
 
+#include "tickgrid/extras.hpp"
+
 namespace tickgrid::sim {
 namespace {
 
-class TimedModel final : public Kernel {
+class TimedModel final : public Kernel, public WithExtras {
  public:
   TimedModel(const Kernel& model, const Plan& plan, World& world, Process& process)
       : model_(model.clone()), plan_(plan), world_(world), process_(process) {
@@ -11,6 +13,7 @@ class TimedModel final : public Kernel {
   }
 
   const Schema& schema() const override { return model_->schema(); }
+  Extras extras() const override { return extras_of(*model_); }
   Description describe() const override { return model_->describe(); }
   std::unique_ptr<Kernel> clone() const override {
     return std::make_unique<TimedModel>(*model_, plan_, world_, process_);

@@ -31,7 +31,17 @@ std::vector<std::string> InputParts::inputs_for(const std::string& keys, std::st
   return inputs;
 }
 
+std::string InputParts::cancellation_of(const Settings& part, Tick tick) {
+  return R"({"kind":"part","cancels":")" + checksum_of(part["cells"].text()) + R"(","of_tick":)" +
+         std::to_string(tick) + '}';
+}
+
 void InputParts::add(const Settings& part, Tick tick) {
+  if (const auto checksum = part.find("cancels")) {
+    const auto cancelled = unused_.find({checksum->text(), part["of_tick"].integer(0, UINT32_MAX)});
+    if (cancelled != unused_.end()) unused_.erase(cancelled);
+    return;
+  }
   const auto text = std::make_shared<const std::string>(part["cells"].text());
   if (text->size() < kFewestLetters) part["cells"].refuse("is cut short; copy the log's line as it is");
   unused_.emplace(std::pair(checksum_of(*text), tick), text);

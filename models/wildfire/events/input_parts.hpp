@@ -13,6 +13,9 @@ class InputParts {
   /// The last begins with `keys`, which is JSON with a comma after each. The text must need no escapes.
   static std::vector<std::string> inputs_for(const std::string& keys, std::string_view text, std::size_t most_bytes);
 
+  /// An input of the same kind that takes that part back.
+  static std::string cancellation_of(const Settings& part, Tick tick);
+
   void add(const Settings& part, Tick tick);
   /// Uses up the parts that it names, so that it takes no more memory than has been set aside for them.
   std::string take_text(const Settings& last, Tick tick);

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "protocol/input_in_parts.hpp"
+
 namespace tickgrid::http {
 
 Bytes InputLogText::of(std::span<const protocol::Input> inputs) {
   // The log only grows, unless etcd has lost entries and the gateway has since received a different log.
   const auto is_last = [&](const protocol::Input& input) { return input.tick == last_.tick && input.key == last_.key; };
   if (count_ > inputs.size() || (count_ > 0 && !is_last(inputs[count_ - 1]))) *this = {};
+  if (protocol::cancels_any(inputs.subspan(count_))) *this = {};
 
   for (const protocol::Input& input : inputs.subspan(count_)) {
     append(fmt::format("{{\"tick\":{},\"input\":{}}}\n", input.tick, input.json));

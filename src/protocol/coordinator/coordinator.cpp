@@ -40,9 +40,11 @@ class Coordinator final : public StateMachine {
                      if (const auto result = etcd_.handle(std::move(answer))) settle(now, *result);
                    },
                    [&](JobOutput& output) {
+                     follower_.handle(output);
                      if (leader != nullptr) leader->handle(now, output);
                    },
                    [&](JobDone& done) {
+                     follower_.handle(done);
                      if (leader != nullptr) leader->handle(now, done);
                    },
                    [&](Terminate&) { effects_.exit = true; },
@@ -63,6 +65,8 @@ class Coordinator final : public StateMachine {
       wall_clock_.read(now, options_, detector_);
     }
     const Instant next = std::visit([&](auto& role) { return role.advance(now); }, role_);
+    if (const auto* standby = std::get_if<Standby>(&role_); standby != nullptr && standby->log())
+      follower_.follow(*standby->log());
     downlink_.flush(now);
     // The failure detector takes a long gap between calls for a freeze.
     return std::min({now + kHeartbeatInterval, next, etcd_.next_call()});
@@ -174,7 +178,7 @@ class Coordinator final : public StateMachine {
         check_etcd_at_ = now + takeover_timing(options_.replicas, options_.period).lookahead;
       LeaderContext context{options_, scenario_, detector_, etcd_, downlink_, effects_, std::move(*log)};
       context.wall_clock = wall_clock_;
-      role_.emplace<Leader>(std::move(context), now);
+      role_.emplace<Leader>(std::move(context), follower_, now);
     }
   }
 
@@ -184,6 +188,7 @@ class Coordinator final : public StateMachine {
   EtcdQuorum etcd_;
   std::optional<Term> led_;
   Downlink downlink_{options_, detector_, effects_};
+  ModelFollower follower_{scenario_.kernel, effects_};
   std::variant<Standby, Leader> role_;
   Instant check_etcd_at_ = kNever;
   /// It is read in either role, so that a new leader knows what the clocks have shown before its term.

@@ -15,12 +15,12 @@ constexpr Duration kLongRest = 5s;
 
 }  // namespace
 
-Leader::Leader(LeaderContext context, Instant now)
+Leader::Leader(LeaderContext context, ModelFollower& follower, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
       loss_guard_(context_, now),
       placement_(context_, context_.copy_counts, loss_guard_),
-      model_(context_),
+      model_(context_, follower),
       inputs_(context_, loss_guard_, model_),
       replica_monitor_(context_, context_.quarantine, publisher_, now),
       sealer_(context_, publisher_, model_, protection_, now),

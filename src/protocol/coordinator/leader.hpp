@@ -19,7 +19,7 @@ namespace tickgrid::protocol {
 /// (draft), and when etcd has that entry it tells them and everybody else (committed).
 class Leader {
  public:
-  Leader(LeaderContext context, Instant now);
+  Leader(LeaderContext context, ModelFollower& follower, Instant now);
   Leader(const Leader&) = delete;
 
   /// The failure detector has already seen any heartbeat that is passed here.

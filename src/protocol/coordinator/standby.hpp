@@ -26,6 +26,8 @@ class Standby {
   /// Takes the leader's word for a poll, which would be a write on every member of etcd. That can only put a poll off:
   /// suspicion and claims rest on what etcd says.
   void handle(Instant now, HeadWritten written);
+  /// Its copy of the log, if it has one.
+  const std::optional<StoredLog>& log() const { return log_; }
   /// Whether etcd is empty, although the run is known to have begun.
   bool refuses_to_begin() const { return refuses_to_begin_; }
 

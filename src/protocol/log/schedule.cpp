@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/input_in_parts.hpp"
 #include "protocol/memory/inputs.hpp"
 
 #include "base/hash.hpp"
@@ -129,6 +130,7 @@ void Schedule::apply(const ScheduleChange& change) {
   };
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
+    if (const std::optional<std::size_t> place = cancelled_place(input.key)) cancel_part(*place, input.json);
     inputs_.push_back(input);
     count_bytes(input);
   };
@@ -202,6 +204,18 @@ const ReplicaSet* Schedule::replicas_with(WorkerId worker) const {
     if (const Member* member = find_member(*layout.roster, worker)) return &layout.replicas_of(member->shard);
   }
   return nullptr;
+}
+
+/// It keeps its place and its tick, so that whatever counts inputs stays right.
+void Schedule::cancel_part(std::size_t place, const std::string& cancellation) {
+  ensure(place < inputs_.size() && whole_of_part(clients_key(inputs_[place])), "what is cancelled is no part");
+  Input& part = inputs_[place];
+  input_log_bytes_ -= logged_bytes(part);
+  input_memory_bytes_ -= protocol::input_memory_bytes(part);
+  part.key.resize(part.key.size() - clients_key(part).size());
+  part.json = cancellation;
+  part.json.shrink_to_fit();
+  count_bytes(part);
 }
 
 void Schedule::count_bytes(const Input& input) {

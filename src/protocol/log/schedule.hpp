@@ -184,6 +184,7 @@ class Schedule {
   void rebuild(const Rebuild& rebuild);
   /// Changes every list of members: the rosters, and those who join.
   void edit_members(const std::function<void(Roster&)>& edit);
+  void cancel_part(std::size_t place, const std::string& cancellation);
   void count_bytes(const Input& input);
 
   Generation generation_{};

@@ -35,9 +35,14 @@ class MemoryBudget {
     for_connections_ = double(connection_bytes - std::min(connection_bytes, kConnectionBytesInHeadroom));
   }
 
-  /// Inputs only grow, so a lower figure is an older one. A worker that has no room for them all is given none.
+  /// A lower figure may be an older one, and is ignored. A worker that has no room for them all is given none.
   void set_aside_for_inputs(u64 input_memory_bytes) {
     for_inputs_ = std::max(for_inputs_, double(beyond_headroom(std::min(input_memory_bytes, most_input_bytes()))));
+  }
+  /// For a figure that is known to be the latest.
+  void reset_for_inputs(u64 input_memory_bytes) {
+    for_inputs_ = 0;
+    set_aside_for_inputs(input_memory_bytes);
   }
   /// At least half of the memory beyond the headroom stays for the grid.
   u64 most_input_bytes() const { return kInputBytesInHeadroom + u64(unreserved_ * kMostSetAsideShare); }

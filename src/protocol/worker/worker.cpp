@@ -255,6 +255,8 @@ class Worker final : public StateMachine {
     ScheduleDelta delta = decode_delta(update.delta);
     const bool is_image = delta.image.has_value();
     if (update_schedule(std::move(delta))) {
+      // The figure falls when parts are cancelled.
+      budget_.reset_for_inputs(std::max(update.input_memory_bytes, context_.schedule.input_memory_bytes()));
       if (update.pass_down) pass_down(now, update, is_image);
       take_up_schedule(now);
     }

@@ -112,7 +112,7 @@ Plan plan_with_inputs(std::size_t planned) {
   return plan;
 }
 
-TEST(KnownIssue, LosingTheLeaderOfARunWithManyInputsDelaysNoTick) {
+TEST(ManyInputs, LosingTheLeaderDelaysNoTick) {
   WatchedRun run(plan_with_inputs(8000));
   Process* leader = nullptr;
   run.world().on_log_event = [&, others = run.world().on_log_event](Process& process, const LogEvent& note) {
@@ -126,9 +126,30 @@ TEST(KnownIssue, LosingTheLeaderOfARunWithManyInputsDelaysNoTick) {
   EXPECT_LT(gap_ms, 700) << "the sealed ticks have run out";
 }
 
+/// The same model, but it does not say that its inputs commute.
+class WithoutExtras final : public Kernel {
+ public:
+  explicit WithoutExtras(const Kernel& model) : model_(model.clone()) {}
+
+  const Schema& schema() const override { return model_->schema(); }
+  Description describe() const override { return model_->describe(); }
+  std::unique_ptr<Kernel> clone() const override { return std::make_unique<WithoutExtras>(*model_); }
+  std::optional<IgnitionSite> add_input(const Settings& input, Tick tick) override {
+    return model_->add_input(input, tick);
+  }
+  bool ignites(Square square, Tick tick) override { return model_->ignites(square, tick); }
+  bool habitable(Square square, Tick tick) override { return model_->habitable(square, tick); }
+  std::vector<PageNumber> pages(Square square) const override { return model_->pages(square); }
+  void step(TileStep& step) override { model_->step(step); }
+
+ private:
+  std::unique_ptr<Kernel> model_;
+};
+
 /// How many ticks after it is sent a live input takes effect.
-Tick delay_of_a_live_input(std::size_t planned) {
+Tick delay_of_a_live_input(std::size_t planned, bool inputs_commute = true) {
   Plan plan = plan_with_inputs(planned);
+  if (!inputs_commute) plan.scenario.kernel = std::make_shared<WithoutExtras>(*plan.scenario.kernel);
   plan.clients = false;
   WatchedRun run(plan);
   run.run_ticks(30);
@@ -147,8 +168,12 @@ Tick delay_of_a_live_input(std::size_t planned) {
   return bound.value() - sent_at;
 }
 
-TEST(KnownIssue, PlannedInputsDoNotDelayALiveOne) {
+TEST(ManyInputs, PlannedOnesDoNotDelayALiveOne) {
   EXPECT_LT(delay_of_a_live_input(8000), delay_of_a_live_input(1) + 10) << "the live input is late";
+}
+
+TEST(KnownIssue, PlannedInputsThatDoNotCommuteDoNotDelayALiveOne) {
+  EXPECT_LT(delay_of_a_live_input(8000, false), delay_of_a_live_input(1, false) + 10) << "the live input is late";
 }
 
 }  // namespace

@@ -119,6 +119,20 @@ TEST(CondensedObservation, NeedsEachOfItsPartsOnceAndInTime) {
   EXPECT_THAT(observing_in(6), misses_it);
 }
 
+TEST(CondensedObservation, ForgetsAPartThatIsCancelledAndNoOther) {
+  std::vector<std::string> parts;
+  for (int patches = 50; patches <= 300 && parts.size() < 2; patches += 50)
+    parts = condensed(observation(3, patches, 0.0005), Acceptance::accepted);
+  ASSERT_EQ(parts.size(), 2);
+  const auto model = new_model();
+  const std::string cancellation =
+      extras_of(*model).condensing->cancel(Document::from_json("input", parts[0]).root(), 5);
+  for (const Tick tick : {5, 6}) add_input(*model, parts[0], tick);
+  for (const Tick tick : {7, 8}) add_input(*model, cancellation, tick);
+  add_input(*model, parts[1], 9);
+  EXPECT_THAT([&] { add_input(*model, parts[1], 9); }, ThrowsMessage<UserError>(HasSubstr("missing or changed")));
+}
+
 /// An outline of 100,000 corners, every other one `tooth` cells further out, around specks that are smaller than a
 /// cell.
 std::string speckled(int specks, double tooth) {

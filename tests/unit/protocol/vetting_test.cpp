@@ -283,6 +283,53 @@ TEST(Vetting, ItsCostDoesNotDependOnTheLengthOfTheRun) {
   EXPECT_EQ(questions_for(kLastTick), questions_for(1000));
 }
 
+/// An input ignites a rectangle of so many tiles. It counts how often it is asked.
+struct Flood {
+  static constexpr std::string_view name = "flood";
+  struct Cells {
+    Plane<u8> water;
+  };
+  static constexpr std::tuple fields{Field{"water", &Cells::water}};
+  static constexpr Neighbourhood neighbourhood = Neighbourhood::four;
+  static constexpr std::array totals{Total{"cells"}};
+  static constexpr std::array omits{Optional::habitable, Optional::pages, Optional::describe};
+  static inline u64 questions = 0;
+
+  explicit Flood(const Setup& /*setup*/) {}
+  IgnitionSite add_input(const Settings& input, Tick tick) {
+    width = kTileSide * input["across"].integer(1, kMapSide / kTileSide);
+    height = kTileSide * input["down"].integer(1, kMapSide / kTileSide);
+    return {tick, Bounds::of({0, 0, kMapSide})};
+  }
+  bool ignites(Square square, Tick tick) const {
+    return ++questions > 0 && tick == 10 && square.x < width && square.y < height;
+  }
+  static void step(Tile<Flood>& /*tile*/) {}
+
+  i64 width = 0;
+  i64 height = 0;
+};
+
+TEST(Vetting, AnInputThatIsFarTooLargeIsRefusedWithoutCountingAllThatWouldFit) {
+  constexpr u64 kTilesWithRoom = 250'000;
+  const std::array models{model<Flood>()};
+  const Scenario scenario = grid::read_scenario("test", "model = 'flood'\nseed = 1\nticks = 9\nflood = {}", models, {});
+  InputBudget room = room_for_tiles(0);
+  room.free_bytes = kTilesWithRoom * (grid::tile_bytes(scenario.kernel->schema()) + grid::Tiles::kTileWeight);
+  const auto outcome_of = [&](u64 across, u64 down) {
+    Flood::questions = 0;
+    const Input input{10, "key", fmt::format(R"({{"across":{},"down":{}}})", across, down)};
+    return outcomes(vet(*scenario.kernel, std::array{input}, room, kLastTick)).at(0);
+  };
+  for (const auto& [across, down] : {std::pair{5000, 5000}, std::pair{9'000'000, 1}}) {
+    EXPECT_EQ(outcome_of(across, down), Outcome::invalid);
+    EXPECT_LT(Flood::questions, kTilesWithRoom / 5) << across;
+  }
+  EXPECT_EQ(outcome_of(510, 510), Outcome::invalid);
+  EXPECT_EQ(outcome_of(490, 490), Outcome::done);
+  EXPECT_EQ(outcome_of(200'000, 1), Outcome::done);
+}
+
 TEST(ActivationLookahead, AJobThatBeganBeforeAnInputSaysNothingOfTheTicksFromThatInputOn) {
   Effects effects;
   ActivationLookahead lookahead(effects, 20, kLastTick);

@@ -81,7 +81,7 @@ std::optional<CommandReply> InputQueue::submit(const Command::AddInput& input, L
     if (refusing_.size() >= kFewRefusals || refusals_fill(context_.log)) return std::nullopt;
     if (waiting_.size() >= kMostWaiting)
       return CommandReply{.outcome = Outcome::unavailable, .detail = "too many inputs are waiting"};
-    waiting_.push_back(rest_of(input));
+    waiting_.push_back(input);
   }
   // A finished run may have no workers whose room could be weighed. It takes no input, but still tells a bad one from a
   // late one.
@@ -181,10 +181,21 @@ void InputQueue::vet_next(const Entry& entry, std::span<const RangeLoad> known_l
   // The room is worked out from the log, so that must first have the inputs of this entry.
   if (waiting_.empty() || batch_ || find_change<Input>(entry.schedule) != nullptr) return;
   const Seal* seal = find_change<Seal>(entry.schedule);
+  const Tick earliest = earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon());
+  if (awaits_room_of_parts(earliest)) return;
   const std::optional<InputBudget> room = find_input_budget(context_, known_load);
-  if (!room) return;
-  start_job(earliest_tick(seal != nullptr ? seal->horizon : context_.schedule().horizon()), *room,
-            !are_workers_backlogged());
+  if (room) start_job(earliest, *room, !are_workers_backlogged());
+}
+
+bool InputQueue::awaits_room_of_parts(Tick earliest) {
+  if (earliest > context_.last_tick() || cancelled_place(waiting_.front().key)) return false;
+  follow_log();
+  const auto is_waiting = [&](u64 whole) {
+    return std::ranges::any_of(waiting_, [&](const Command::AddInput& one) {
+      return one.body_hash && hash_of_input(one.key, one.json) == whole;
+    });
+  };
+  return loose_parts_.cancel_abandoned(is_waiting) || loose_parts_.is_room_understated();
 }
 
 Tick InputQueue::tick_with_room(Tick tick) const {
@@ -220,32 +231,54 @@ void InputQueue::start_job(Tick earliest, const InputBudget& room, bool takes_la
   for (u64 bytes = 0; !waiting_.empty() && may_go(waiting_.front()) && bytes < kEnoughBatchBytes;
        waiting_.pop_front()) {
     Command::AddInput& next = waiting_.front();
+    // Whatever follows cancellations is weighed once the log has them.
+    if (bytes > 0 && cancelled_place(batch_->inputs.back().key) && !cancelled_place(next.key)) break;
     const Tick own_tick = is_large(next) ? tick_with_room(tick) : tick;
     // A batch is vetted in one piece, so no planned input may come in the middle of it.
     if (own_tick > tick && bytes > 0 && std::ranges::binary_search(planned, own_tick, {}, &Input::tick)) break;
     tick = own_tick;
+    next = rest_of(std::move(next));
     // A rehearsal takes no room, so nothing may be vetted between it and its parts.
     if (!next.parts.empty()) bytes = kEnoughBatchBytes;
     batch_->enclosures[next.key] = {std::move(next.parts), std::move(next.survey)};
     batch_->inputs.push_back({tick, std::move(next.key), std::move(next.json), next.body_hash});
     bytes += logged_bytes(batch_->inputs.back());
   }
-  // The leader's own model would take the batch after any input that is planned for a later tick.
-  const std::vector<Input>& logged = context_.schedule().inputs();
-  std::vector<Input> later(std::ranges::upper_bound(planned, tick, {}, &Input::tick), planned.end());
-  batch_->place = logged.size() + planned.size() - later.size();
-  const Prefix start = later.empty() ? Prefix{model_.newest(), batch_->place} : prefix_;
-  std::vector<Input> earlier;
-  for (std::size_t at = start.inputs; at < batch_->place; ++at)
-    earlier.push_back(at < logged.size() ? logged[at] : planned[at - logged.size()]);
-  job_.start(serial_job("vet_inputs", [model = start.model, earlier = std::move(earlier), later = std::move(later),
-                                       inputs = batch_->inputs, room, last_tick, sandbox = context_.options.sandbox,
-                                       enclosures = batch_->enclosures] {
-    return vet(*with_inputs(*model, earlier), inputs, room, last_tick, sandbox, enclosures, later);
-  }));
+  batch_->place = context_.schedule().inputs().size() +
+                  (std::ranges::upper_bound(planned, tick, {}, &Input::tick) - planned.begin());
+  start_trial(room);
+}
+
+void InputQueue::start_trial(const InputBudget& room) {
+  const auto start_from = [&](const InputModels& models) {
+    return models.at(batch_->place, context_.schedule().inputs(), context_.metadata().planned_inputs);
+  };
+  Trial trial{start_from(model_.models()), batch_->inputs, batch_->enclosures, room,
+              context_.last_tick(),        model_.newest()};
+  std::optional<ModelAtPlace> from_bare;
+  if (needs_new_process_) from_bare = start_from({context_.scenario.kernel});
+  job_.start(serial_job("vet_inputs",
+                        [trial = std::move(trial), from_bare = std::move(from_bare), sandbox = context_.options.sandbox,
+                         anew = context_.options.try_in_new_process]() -> std::any {
+                          try {
+                            return from_bare ? trial.run_after(anew, *from_bare) : trial.run(sandbox);
+                          } catch (const NoSandbox& lack) {
+                            return lack;
+                          }
+                        }));
+}
+
+void InputQueue::handle(const JobDone& done) {
+  job_.ends(done);
+  loose_parts_.handle(done);
 }
 
 void InputQueue::handle(JobOutput& output) {
+  for (Command::AddInput& cancellation : loose_parts_.handle(output)) waiting_.push_front(std::move(cancellation));
+  if (job_.output<NoSandbox>(output) != nullptr) {
+    needs_new_process_ = true;
+    return put_back(*std::exchange(batch_, std::nullopt));
+  }
   VettedBatch* vetted = job_.output<VettedBatch>(output);
   if (vetted == nullptr) return;
   std::vector<Input> accepted;
@@ -264,6 +297,7 @@ void InputQueue::handle(JobOutput& output) {
   if (!batch_->inputs.empty()) return;
   batch_.reset();
   margin_ = 0;
+  needs_new_process_ = false;
 }
 
 /// A part's refusal is that of the whole.
@@ -293,7 +327,7 @@ void InputQueue::queue_with_parts(Input input, Enclosure enclosure) {
 void InputQueue::schedule_planned(Tick through, Entry& entry) {
   const std::vector<Input>& planned = context_.metadata().planned_inputs;
   for (; planned_in_entry_ < planned.size() && planned[planned_in_entry_].tick <= through; ++planned_in_entry_) {
-    logged_.emplace(planned[planned_in_entry_].key, logged_.size());
+    note_logged(planned[planned_in_entry_]);
     entry.schedule.emplace_back(planned[planned_in_entry_]);
   }
 }
@@ -304,8 +338,18 @@ Tick InputQueue::highest_horizon() const {
 }
 
 void InputQueue::follow_log() {
-  for (const Input& input : context_.schedule().inputs() | std::views::drop(logged_.size()))
-    logged_.emplace(input.key, logged_.size());
+  for (const Input& input : context_.schedule().inputs() | std::views::drop(log_length_)) note_logged(input);
+}
+
+void InputQueue::note_logged(const Input& input) {
+  if (const std::optional<std::size_t> place = cancelled_place(input.key)) {
+    // A retry has to bring the part again.
+    const Input& part = context_.schedule().inputs().at(*place);
+    logged_.erase(part.key);
+    if (inherited_) inherited_->erase(std::string(clients_key(part)));
+  }
+  loose_parts_.note(input, log_length_);
+  logged_.emplace(input.key, log_length_++);
 }
 
 void InputQueue::propose(Entry& entry) {
@@ -336,13 +380,16 @@ void InputQueue::propose_batch(Entry& entry) {
     schedule_planned(input.tick, entry);
     undelivered_[successor(context_.state().position().index)] += logged_bytes(input);
     context_.effects.info("input_bound", fmt::format("to tick {}", input.tick));
-    logged_.emplace(input.key, logged_.size());
+    note_logged(input);
     entry.schedule.emplace_back(std::move(input));
   }
-  if (has_parts) end_of_parts_ = logged_.size();
+  if (has_parts) end_of_parts_ = log_length_;
   entry.metadata.insert(entry.metadata.end(), batch.vetted->reservations.begin(), batch.vetted->reservations.end());
-  prefix_ = {std::move(batch.vetted->model_so_far), batch.place + batch.inputs.size()};
-  model_.adopt(std::move(batch.vetted->model), std::move(batch.vetted->activations));
+  needs_new_process_ = false;
+  model_.adopt(
+      {std::move(batch.vetted->model_so_far), batch.place + batch.inputs.size(), std::move(batch.vetted->model),
+       model_.models().all_inputs + batch.inputs.size(), model_.models().ahead},
+      std::move(batch.vetted->activations));
 }
 
 void InputQueue::give_up_on_parts() {

@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "protocol/coordinator/commands/vetting.hpp"
+#include "protocol/coordinator/commands/loose_parts.hpp"
+#include "protocol/coordinator/commands/trial.hpp"
 #include "protocol/coordinator/durability/log_loss_guard.hpp"
 #include "protocol/coordinator/leader_model.hpp"
 
@@ -20,7 +21,8 @@ namespace tickgrid::protocol {
 /// And they wait, while small ones pass, for as long as a worker lacks megabytes of those before.
 ///
 /// An input that has parts is first rehearsed with them all. They and it then go to the front of the queue, so that no
-/// other large input takes their room, and they are logged whether or not anybody still waits for the answer.
+/// other large input takes their room, and they are logged whether or not anybody still waits for the answer. If
+/// that is cut short, the next other input has them cancelled.
 class InputQueue {
  public:
   InputQueue(const LeaderContext& context, const LogLossGuard& loss_guard, LeaderModel& model);
@@ -48,7 +50,7 @@ class InputQueue {
   void vet_next(const Entry& entry, std::span<const RangeLoad> known_load);
 
   void handle(JobOutput& output);
-  void handle(const JobDone& done) { job_.ends(done); }
+  void handle(const JobDone& done);
 
  private:
   /// An input that a client sent to a run from which this one has branched.
@@ -71,12 +73,6 @@ class InputQueue {
     std::size_t place = 0;
   };
 
-  /// A model with the first so many inputs of the log.
-  struct Prefix {
-    std::shared_ptr<const Kernel> model;
-    std::size_t inputs = 0;
-  };
-
   const Inherited* find_inherited(const std::string& key);
   /// The JSON of the input that waits with this key, or null.
   const std::string* find_waiting(const std::string& key) const;
@@ -90,11 +86,16 @@ class InputQueue {
   /// `tick`, or the next if it has its fill of large inputs, in the log and the batch.
   Tick tick_with_room(Tick tick) const;
   bool are_workers_backlogged();
+  /// Whether the room is not to be weighed yet, since abandoned parts still count.
+  bool awaits_room_of_parts(Tick earliest);
   void start_job(Tick earliest, const InputBudget& room, bool takes_large = true);
+  /// For the batch.
+  void start_trial(const InputBudget& room);
   void refuse(const Input& input, const CommandReply& refusal);
   void queue_with_parts(Input input, Enclosure enclosure);
   /// Notes the inputs that have come into the log by another way than propose().
   void follow_log();
+  void note_logged(const Input& input);
   void schedule_planned(Tick through, Entry& entry);
   void propose_batch(Entry& entry);
   void put_back(Batch batch);
@@ -106,13 +107,17 @@ class InputQueue {
   std::size_t planned_in_entry_ = 0;
   /// For each key, its place among the schedule's inputs.
   std::map<std::string, std::size_t> logged_;
+  /// How many inputs the schedule has, with those of the latest draft.
+  std::size_t log_length_ = 0;
   std::deque<Command::AddInput> waiting_;
   std::optional<Batch> batch_;
   /// The hash of the input whose parts are being logged, and how many inputs the log had after the latest of those.
   std::optional<u64> begun_;
   std::size_t end_of_parts_ = 0;
   JobHandle job_;
-  Prefix prefix_{context_.scenario.kernel};
+  /// The batch could not be tried in the sandbox. It holds until that batch is settled.
+  bool needs_new_process_ = false;
+  LooseParts loose_parts_{context_};
   /// The bytes of inputs in each entry that some worker may lack.
   std::map<LogIndex, u64> undelivered_;
   /// How many ticks beyond the earliest the next batch aims for.

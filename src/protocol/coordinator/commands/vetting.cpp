@@ -8,7 +8,9 @@
 #include "grid/model/judge_input.hpp"
 #include "grid/pages/paged_file.hpp"
 #include "grid/tiles/tiles.hpp"
+#include "protocol/coordinator/commands/site_tiles.hpp"
 #include "protocol/coordinator/leader_model.hpp"
+#include "protocol/input_in_parts.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "protocol/memory/margins.hpp"
 
@@ -26,39 +28,6 @@ u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
 /// The balancer cannot plan for where messages will arrive, so their load gets the same margin as after an overflow.
 u64 with_margin(u64 message_load_bytes) { return u64(double(message_load_bytes) / kCrowdedFullness); }
-
-/// The tiles at an input's site that activate.
-struct SiteTiles {
-  std::vector<TileKey> keys;
-  /// How many of them would not activate without the input.
-  u64 added = 0;
-  /// The weight of those, in two parts: what is new, and what the workers hold there already.
-  u64 added_weight = 0;
-  u64 held_weight = 0;
-};
-
-/// The search stops once those that are added weigh more than `most_weight`.
-SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, const partition::LoadMap* held,
-                          u64 most_weight) {
-  SiteTiles tiles;
-  grid::TileScale scale;
-  grid::descend([&](Range node) {
-    const Square square = grid::square_of(node);
-    if (tiles.added_weight > most_weight || !site.bounds.overlaps(Bounds::of(square)) ||
-        !with.ignites(square, site.tick))
-      return false;
-    if (node.width() > 1) return true;
-    tiles.keys.push_back(node.from);
-    if (without.ignites(square, site.tick)) return true;
-    ++tiles.added;
-    const u64 weight = scale.weigh(node.from, grid::tile_bytes(with.schema()));
-    const u64 held_weight = held != nullptr ? u64(std::clamp(held->in(node).level.bytes, 0.0, double(weight))) : 0;
-    tiles.held_weight += held_weight;
-    tiles.added_weight += weight - held_weight;
-    return true;
-  });
-  return tiles;
-}
 
 /// How much more the tiles send and hold with the input than without it.
 grid::TrialLoad added_load(const Kernel& with, const Kernel& without, Tick first, Tick last,
@@ -233,6 +202,8 @@ class Vetting {
   }
 
   static std::optional<CommandReply> take_room_for_input(const Input& input, InputBudget& room) {
+    // It frees far more than it takes.
+    if (cancelled_place(input.key)) return std::nullopt;
     if (logged_bytes(input) > room.log_bytes)
       return conflict(fmt::format("the run's input log is full: it holds {} MiB at most", kMostInputLogBytes / MiB));
     room.log_bytes -= logged_bytes(input);
@@ -309,21 +280,24 @@ std::vector<std::optional<CommandReply>> take_all(Vetting& vetting, std::span<co
                                                   const Enclosures& enclosures) {
   std::vector<std::optional<CommandReply>> refusals;
   for (const Input& input : inputs) {
-    try {
-      const auto enclosed = enclosures.find(input.key);
-      const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
-      refusals.push_back(has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input));
-    } catch (const std::system_error& error) {
-      refusals.emplace_back(CommandReply{.outcome = Outcome::conflict,
-                                         .detail = fmt::format("the leader cannot try it: {}", error.what())});
-    } catch (const std::exception& error) {
-      refusals.emplace_back(CommandReply{.outcome = Outcome::invalid, .detail = error.what()});
-    }
+    const auto enclosed = enclosures.find(input.key);
+    const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
+    refusals.push_back(refusal_from(
+        [&] { return has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input); }));
   }
   return refusals;
 }
 
 }  // namespace
+
+std::optional<CommandReply> refusal_from(const std::function<std::optional<CommandReply>()>& attempt) try {
+  return attempt();
+} catch (const std::system_error& error) {
+  return CommandReply{.outcome = Outcome::conflict,
+                      .detail = fmt::format("the leader cannot try it: {}", error.what())};
+} catch (const std::exception& error) {
+  return CommandReply{.outcome = Outcome::invalid, .detail = error.what()};
+}
 
 std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::span<const RangeLoad> known_load) {
   const Schedule& schedule = context.schedule();

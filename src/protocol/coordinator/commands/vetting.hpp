@@ -59,6 +59,9 @@ struct VettedBatch {
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
                 const Sandbox& sandbox = {}, const Enclosures& enclosures = {}, std::span<const Input> later = {});
 
+/// What `attempt` returns, or the refusal for what it throws.
+std::optional<CommandReply> refusal_from(const std::function<std::optional<CommandReply>()>& attempt);
+
 /// For a run that has yet to begin, with these inputs, on so many workers that are all alike and hold this grid.
 InputBudget input_budget_of(MemoryBudget worker, u32 workers, std::span<const Input> inputs,
                             std::span<const RangeLoad> grid);

@@ -3,6 +3,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/excerpt.hpp"
+#include "protocol/input_in_parts.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -90,12 +91,14 @@ void EssentialsSource::follow_records() {
   newest_.records = extend(newest_.records, text);
 }
 
-/// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
+/// All the planned inputs come first, whether or not they are scheduled yet, so that the chain can grow at its end.
 void EssentialsSource::follow_inputs() {
   const std::span<const Input> scheduled = context_.schedule().inputs();
   // The run's own build could not read the hashes, so the chain is made anew once that has been replaced.
   if (std::exchange(omits_hashes_, context_.awaits_upgrade()) != context_.awaits_upgrade())
     newest_.inputs = inputs_ = 0;
+  // Otherwise the next leader's chain would differ from there on, and the stores would have to fetch all that.
+  if (cancels_any(scheduled.subspan(inputs_))) newest_.inputs = inputs_ = 0;
   std::vector<Input> added;
   if (newest_.inputs == 0) {
     std::ranges::copy_if(scheduled, std::back_inserter(added), is_planned);
