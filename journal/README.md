@@ -87,7 +87,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
 - [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
-- [The last proofs on real machines](last-proofs.md)
+- [The last proofs on real machines](last-proofs.md), and [what a fault costs at two billion cells](faults-at-full-size.md)
 - [Old against new](old-against-new.md)
 
 ### Faults

@@ -119,6 +119,7 @@ parts of 128 KiB. The parts of a new base are written one at a time, between the
 | `scratch` | nothing. It is written to make a transaction a writing one |
 
 `src/protocol/log/log.hpp` defines the entries, and [the journal](etcd-rot.md#how-the-log-is-written-and-read) describes the transactions.
+An input whose key is a line break, `cancels ` and a number [takes the place of the part](inputs-in-parts.md#cancelling-parts) with that number among the inputs.
 tickgrid deletes old keys but never compacts, because that would affect everybody who shares the etcd.
 
 ## A store's folder

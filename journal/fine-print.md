@@ -137,7 +137,7 @@ paint only the rows and columns that are selected.
 
 - The parts of a large input are logged only if all of it fits, but they keep their room if its request is given up halfway.
 - While a worker has yet to receive 1 MiB of inputs, large ones wait. After 32,768 refusals, an input that would be refused gets 503 with the reason.
-- An input is refused if it would outgrow sixteen times the workers' memory. If the leader's copy cannot run, as when the model needs threads of its own, the leader tries the input itself.
+- An input is refused if it would outgrow sixteen times the workers' memory. If the leader's copy cannot run, as when the model needs threads of its own, [a new process](bugs/bug-trial-without-a-copy.md) tries the input first.
 - With a long period, a short pause does not delay the next tick. If that is over 5 s away, a drain saves the tick and begins a new generation, which replays nothing.
 - A request's trailer may have 16 KiB. A tick stream waits 10 s for the stores to send an old tick, and sends 32 KiB at a time. `/v1/snapshot/scenario` gives 4 MiB at a time.
 - After a stranger's 64 KiB, a gateway throws away 33 MiB more, so that the stranger gets to read its refusal. All strangers together get twice the share of one address.

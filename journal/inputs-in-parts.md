@@ -22,5 +22,23 @@ The parts reach the leader once, where they did twice. An input whose client has
 | the body's hash in the parts' keys, and no more | It mends only the stale refusal. |
 | all the parts in one entry | 4 MiB would hold up the seals. |
 | a reservation for the parts, which lapses | Their order in the queue keeps the room without a new entry. |
-| taking abandoned parts out of the log | Witnesses count inputs, the stores' copy only grows, and every process's model has taken them. Not tried. |
+| taking abandoned parts out of the log | Witnesses count inputs, the stores' copy only grows, and every process's model has taken them. They are cancelled in place instead. |
 | not charging for abandoned parts | Every worker still holds them, so the charge is true. |
+
+## Cancelling parts
+
+A part whose input never comes is **replaced in its place by a short input that does nothing**, so every count of inputs stays right and no reader has to skip anything.
+
+- Before it weighs an input, the leader looks for parts whose own input is neither logged, planned nor waiting.
+- A job asks the model for each part's cancellation (`Condensing::cancel`), and checks that a new model takes the whole log with those in the parts' places. That protects parts which an amendment has cut off from their input's key.
+- The cancellations are logged together, as inputs whose keys name the parts' places. A model that has the part forgets it, and a schedule that applies one overwrites the part.
+- The leader makes the stores' chain anew, and waits up to 2.5 s for the workers to report the room, since a refusal is final.
+
+**Cost.** That input waits for one pass of the model over the log. `GET /v1/inputs` changes in lines that nobody was told of. No stored struct changes.
+
+| not taken | why |
+| --- | --- |
+| staging all parts in etcd first, so that any leader can finish them | It doubles each large input in etcd and on the gateways' links, and does not help one that is refused halfway. |
+| parts that become inputs only with the last | The stores would have to witness 4 MiB at once, and a seal waits for that. |
+| empty lines in the parts' places | Snapshots count their inputs to decide whether `final` is still true. Each reader would have to skip them, and count them all the same. |
+| cancelling at each takeover | A retry would log them all again, and behind a slow link might never finish. |

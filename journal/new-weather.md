@@ -50,3 +50,14 @@ Doing that only around them takes 3.6 s, and leaves the imports of Tubbs and Cam
 
 **Tests.** `test_new_weather.py`. By hand, GRIB1, GRIB2 on HRRR's grid, and a netCDF from `grib_to_netcdf` were written with ecCodes and sent to a live Tubbs, which then equalled `reference`.
 Their values were made up: no producer's own file was at hand.
+
+## Why old weather cannot be dropped
+
+The log fills for good (K103). Weather that has been replaced looks as if no kept tick needed it, but each of these does:
+
+- **Tick 0 is always kept.** A run that loses every copy of a chunk goes back to it (guarantee 8's exception). An upgrade is verified by computing every published tick again (5), and a branch equals `reference` from tick 0 with the logged inputs (13).
+- **An acknowledged input is never lost**, and its retry is compared with its body (10).
+- **Later ticks read past weather.** A path of fire that has waited is timed through all periods since it began, and the dead fuels' moisture follows from the days before. So a model cannot say from its inputs alone what is past use.
+
+So the bytes must stay somewhere durable, and what could be freed is only their place in etcd and in each worker's memory. That is the first option of the table above: pages in the stores, with their own copies, witnesses and rescue, and a model that fetches them.
+It is a new feature, and was not built. [Cancelling in place](inputs-in-parts.md#cancelling-parts) works only for parts, which nobody was told of and no tick has used.

@@ -763,7 +763,7 @@ It read the tests and the guarantees, and ran nothing.
 | K57's expected failure | **Looser, and not justified.** Its list caught a newly broken limit, the routers' upkeep, under the default recovery, and was then widened. Trace that and fix it. |
 | `test_series.py` | **Looser.** Five tests roll back, where one did, and that was changed after a failure. Keep one on the default, and list that a stall can leave a machine without tiles. |
 | guarantee 24 | **Weaker than at 3dd28d8b.** Its limits include timeouts and failed attempts, which are bugs and no fault model. |
-| guarantee 14 | **Weaker.** From 16 stores on, a minority of full disks can halt the run. The reader did not verify that the fix of the witnesses needs this. |
+| guarantee 14 | **Weaker.** From 16 stores on, a minority of full disks can halt the run. The reader did not verify that the fix of the witnesses needs this. **Met:** the promise is back, and marked as broken by K153, from 20 stores on. |
 
 It found K68's story and K71's moved test stricter, and the changes to `store_test.cpp`, `links_test.cpp` and `pages_test.cpp` as strict or justified.
 `test_removal.py` and `test_salvage.py` are looser, as the price of fixing two losses. Guarantees 4, 7, 8, 17 and 19 stand in for no fix.

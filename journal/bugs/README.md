@@ -642,6 +642,10 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [What was not known yet passed for a figure](bug-unknown-passes-for-known.md)
 - [`/v1/weather` left out the planned inputs](bug-weather-route-without-planned-inputs.md)
 - [A what-if acted late, was overruled, or was dropped](bug-what-if-bound-wrongly.md)
+- [A large input was sent a third time](bug-large-input-sent-three-times.md)
+- [A new leader gave its model every input before it sealed a tick](bug-new-leader-adds-every-input.md)
+- [An observation waited beyond its 8 s](bug-observation-waits-twice.md)
+- [An input that crashed a model with threads took the leader with it](bug-trial-without-a-copy.md)
 
 ## Found at 3dd28d8b, and open
 
@@ -660,8 +664,8 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
 - [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
-- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
 - [A gateway that is cut from one worker is not ready, though it answers some windows](bug-readiness-beside-a-cut-path.md)
+- [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
 
 ## Later: the tests themselves

@@ -9,3 +9,6 @@
 **Test.** Transcript 375.
 
 **Cost.** If so many disks fail only for a moment, their chunks are given further homes that they would not have needed.
+
+**Open again from 20 stores on** (K153). [A change of the witnesses](../changing-the-witnesses.md) now needs as many of the former ones as a reader counts on, which is twelve of twenty. So nine full disks of twenty halt the run, where 3dd28d8b went on.
+With a bare majority, spin finds a lost input. Guarantee 14 was weakened to fit, and has its old words again. A store with a full disk could witness in room that it has set aside, which is untried. `tests/known_issues/test_full_disks.py` shows it.

@@ -10,7 +10,12 @@
 
 **Test.** `test_live_inputs_come_before_those_that_are_planned_for_later`, which fails without the fix, and `Vetting.ALiveInputComesBeforeThoseThatArePlannedForLater`.
 
-**Cost.** Each batch adds the later inputs twice more. A tester of the fix planned 150 perimeters of 50 kB: a live input was then bound 45 to 88 ticks ahead, against 9 to 11 before. That is open.
- The first version did so for each input, and a simulated run with a slow model then answered nobody for a minute.
+**Cost.** Each batch adds the later inputs twice more. A tester of the fix planned 150 perimeters of 50 kB: a live input was then bound 45 to 88 ticks ahead, against 9 to 11 before.
+The first version did so for each input, and a simulated run with a slow model then answered nobody for a minute.
 
-**Expected failure.** `KnownIssue.PlannedInputsDoNotDelayALiveOne`: 104 ticks ahead with 8,000 planned inputs, against 8 with one. The simulator charges for each input, and not for its bytes.
+**The delay** (K40). In the simulator it was 104 ticks with 8,000 planned inputs, against 8 with one. A model may now say which inputs *commute*: they are accepted and act the same wherever they come among the others.
+The leader adds such planned inputs once, and tries such live ones on the model that has everything. All of the hotspot's inputs commute, and all of the wildfire's but its weather.
+`ManyInputs.PlannedOnesDoNotDelayALiveOne` fails without that.
+
+**What is left.** Live weather still waits for planned weather to be added twice, and so does any input of a model that says nothing. One pass cannot be avoided: only the model knows whether a later input is still accepted, and once the live one is acknowledged it is too late to ask.
+The second pass, and the first attempt that misses its tick, could be. A trial also steps the overlapping inputs of its own tick. `KnownIssue.PlannedInputsThatDoNotCommuteDoNotDelayALiveOne` shows the first case.

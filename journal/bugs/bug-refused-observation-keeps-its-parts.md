@@ -17,7 +17,9 @@ The gateway now sends only that one. And a gateway rehearsed each key once, so a
 **Parts that were given up.** The gateway sent the parts one by one, so they stayed if it died or its client left, or if another large input took the room between two of them.
 Now [the leader logs them by itself](../inputs-in-parts.md), ahead of all other large inputs.
 
-**What is left.** Parts stay if the leader dies among them and nobody sends the input again, as after a power cut, or if the fire takes the room in those moments.
-So do parts that a client sends by hand. An amendment can drop them.
+**Parts that no leader finished** (K16). They stayed if the leader died among them and nobody sent the input again, as after a power cut, or if the fire took the room in those moments.
+Now the next other input [has them cancelled](../inputs-in-parts.md#cancelling-parts) before it is weighed. Until one comes they keep their room, so that a retry can go on from them.
 
-**Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`, `InputInParts.IsFinishedThoughItsGatewayDies` and `InputInParts.LeavesNothingIfAnotherTakesItsRoom`.
+**What is left.** Parts that a client sends by hand are acknowledged inputs, and stay like any other (K103). So do those that 3dd28d8b abandoned, whose keys do not name their input. An amendment can drop both.
+
+**Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`, `InputInParts.IsFinishedThoughItsGatewayDies`, `InputInParts.LeavesNothingIfAnotherTakesItsRoom`, and `test_abandoned_parts.py`.
