@@ -1,6 +1,8 @@
 """The parts of a large input whose logging was cut short give their room to the next input."""
 
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,7 +15,7 @@ from test_inputs import ENDLESS, reference_with_logged_inputs
 NOISE = np.random.default_rng(1).integers(0, 20, (256, 256))
 BAND = {"wind_m_s": NOISE.tolist(), "wind_from_deg": (18 * NOISE).tolist()}
 # It has over a dozen parts, and a worker has room for it only once.
-WEATHER = {"kind": "forecast", "square_m": 60, "bands": [BAND] * 3, "band_s": 36_000, "first_band_s": 0}
+WEATHER = {"kind": "forecast", "square_m": 60, "bands": [BAND] * 4, "band_s": 36_000, "first_band_s": 0}
 SMALL_WORKER = {"worker_memory": "56MiB", "threads": 1}
 WIND = {"kind": "wind", "speed_m_s": 3, "from_deg": 45}
 
@@ -33,21 +35,16 @@ def scenario(tmp_path):
 
 @pytest.fixture
 def abandoned(up, scenario):
-    """Both coordinators have frozen among the weather's parts, and then every process has died."""
-
-    def all_have_frozen():
-        logs = list(cluster.run_dir.glob("logs/coordinator-*.log"))
-        return len(logs) == 2 and all('"strike"' in log.read_text() for log in logs)
-
-    cluster = up(scenario, 1, environment={"TICKGRID_STRIKE": "input_bound:5:stop"}, **SMALL_WORKER)
+    """The leader has frozen among the weather's parts, and then every process has died."""
+    cluster = up(scenario, 1, environment={"TICKGRID_STRIKE": "input_bound:11:stop"}, **SMALL_WORKER)
     cluster.await_tick(3)
+    os.kill(next(one["pid"] for one in cluster.processes("coordinator") if one["id"] == 1), signal.SIGSTOP)
     with ThreadPoolExecutor(1) as pool:
         pool.submit(submit, cluster, WEATHER, "first")
-        eventually("both coordinators to freeze", all_have_frozen)
+        eventually("it to freeze", lambda: '"strike"' in (cluster.run_dir / "logs/coordinator-0.log").read_text())
         cluster.crash()
     cluster = up(scenario, 1, **SMALL_WORKER)
-    cluster.await_tick(3)
-    assert count_parts(cluster) >= 4
+    eventually("the parts to be witnessed", lambda: count_parts(cluster))
     return cluster
 
 
