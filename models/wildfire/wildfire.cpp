@@ -113,10 +113,10 @@ class Wildfire : public Waking,
       change_weather(tick, [&](Milliseconds from_ms) { weather_.lift_wind(from_ms); });
     } else if (kind == "forecast") {
       GriddedNews::is_in(input) ? take_gridded_news(input, tick) : take_news(input, tick);
-      speed_limit_.renew_live_wind(weather_, options_.start_of(tick));
+      speed_limit_.renew_live_wind(options_.start_of(tick));
     } else if (kind == "controls") {
       take_controls(input, tick);
-      speed_limit_.renew_live_wind(weather_, options_.start_of(tick));
+      speed_limit_.renew_live_wind(options_.start_of(tick));
     } else {
       input["kind"].refuse(
           R"(must be "ignite", "firebreak", "wind", "lift_wind", "forecast", "controls" or "observed")");

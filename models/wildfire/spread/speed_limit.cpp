@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "wildfire/physics/behaviour.hpp"
 #include "wildfire/smoke/smoke.hpp"
@@ -65,7 +66,7 @@ SpeedLimit::SpeedLimit(const Setup& setup, const Options& options, const Landsca
   if (longest_tick_ms(worst.speed_m_s) < options.tick_ms) refuse_tick(setup.settings["tick_s"], worst);
   check_time_for_embers(setup.settings["tick_s"], weather);
 
-  renew_live_wind(weather, 0);
+  find_strongest_live_wind(weather, 0);
 
   double most_m_s = fastest(kVeryDry_pct, weather.strongest_wind_m_s()).speed_m_s;
   for (const auto& [moisture_pct, wind_m_s] : strongest_winds(weather, kNeverMs))
@@ -86,7 +87,7 @@ void SpeedLimit::check_time_for_embers(const Settings& tick_s, const Weather& we
   }
 }
 
-void SpeedLimit::renew_live_wind(const Weather& weather, Milliseconds now_ms) {
+void SpeedLimit::find_strongest_live_wind(const Weather& weather, Milliseconds now_ms) {
   double& live_m_s = strongest_live_wind_m_s_;
   live_m_s = may_have_wind_ ? weather.strongest_wind_m_s() : 0;
   // A live wind blows on if the run is given more ticks.
@@ -116,10 +117,24 @@ bool SpeedLimit::can_follow(const ByClass& moisture_pct, double wind_m_s, const 
 
 void SpeedLimit::admit_factors(const Weather& weather, Milliseconds from_ms, const Settings& input) {
   factors_ = weather.factors(weather.at(from_ms));
-  admit_news(weather.worst_from(from_ms), weather.strongest_live_wind_m_s(from_ms), input);
+  AllowedFactors given{from_ms, weather.strongest_live_wind_m_s(from_ms), {}};
+  for (const Ground ground : grounds_) given.by_ground.push_back(factors_.of(ground.fuel));
+  const bool still_holds = allowed_ && allowed_->from_ms <= from_ms && given.live_m_s <= allowed_->live_m_s;
+  if (still_holds && std::ranges::equal(given.by_ground, allowed_->by_ground, std::less_equal())) return;
+  if (!check_news(weather.worst_from(from_ms), given.live_m_s, input)) return;
+  // The fastest fire is that of one ground, so each may have the higher of its factors.
+  for (std::size_t n = 0; still_holds && n < grounds_.size(); ++n)
+    given.by_ground[n] = std::max(given.by_ground[n], allowed_->by_ground[n]);
+  allowed_ = std::make_shared<const AllowedFactors>(std::move(given));
 }
 
-void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const {
+void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) {
+  allowed_.reset();
+  check_news(news, live_m_s, text);
+}
+
+bool SpeedLimit::check_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const {
+  bool is_sound = true;
   for (const auto& [start_ms, reading] : news) {
     const double wind_m_s = std::max(reading.wind.speed_m_s, live_m_s);
     if (can_follow(reading.moisture_pct, wind_m_s) && (wind_m_s == 0 || may_have_wind_)) continue;
@@ -129,7 +144,9 @@ void SpeedLimit::admit_news(const std::map<Milliseconds, Reading>& news, double 
          << (wind_m_s > reading.wind.speed_m_s ? "lift the live wind first, or " : "")
          << "start a run with a shorter tick_s";
     text.refuse_if_new(mend.str());
+    is_sound = false;
   }
+  return is_sound;
 }
 
 void SpeedLimit::check_variation(const Weather& weather, Milliseconds end_ms) const {
@@ -172,7 +189,9 @@ void SpeedLimit::refuse_tick(const Settings& tick_s, Fastest fire) const {
   tick_s.refuse_if_new(mend.str());
 }
 
-void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weather) const {
+void SpeedLimit::check_live_wind(const Settings& speed_m_s, const Weather& weather) {
+  if (const auto from_ms = std::exchange(live_wind_outdated_at_ms_, std::nullopt))
+    find_strongest_live_wind(weather, *from_ms);
   if (speed_m_s.number(0, weather.strongest_wind_m_s()) <= strongest_live_wind_m_s_) return;
   std::ostringstream mend;
   mend << "could drive the fire further in a tick than the model can follow; send " << strongest_live_wind_m_s_

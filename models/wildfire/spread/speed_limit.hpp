@@ -21,15 +21,15 @@ class SpeedLimit {
   SpeedLimit(const Setup& setup, const Options& options, const Landscape& landscape, const Weather& weather);
 
   /// Refuses a live wind that is too strong for the tick.
-  void check_live_wind(const Settings& speed_m_s, const Weather& weather) const;
+  void check_live_wind(const Settings& speed_m_s, const Weather& weather);
   /// Likewise for a new forecast, under which a live wind of up to `live_m_s` blows on.
-  void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const;
+  void admit_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text);
   /// Likewise for the spread factors that hold from then on.
   void admit_factors(const Weather& weather, Milliseconds from_ms, const Settings& input);
   /// Likewise for all that holds from when the variation begins, whichever inputs it came from.
   void check_variation(const Weather& weather, Milliseconds end_ms) const;
-  /// Finds the strongest live wind that the forecast and the controls allow from then on, once either has changed.
-  void renew_live_wind(const Weather& weather, Milliseconds now_ms);
+  /// The forecast or the controls have changed from then on, and with them the strongest live wind that they allow.
+  void renew_live_wind(Milliseconds now_ms) { live_wind_outdated_at_ms_ = now_ms; }
 
   /// How long the top speed takes for a step to any of a cell's eight neighbours.
   Milliseconds step_ms(const Weather& weather, const Period& period);
@@ -45,6 +45,17 @@ class SpeedLimit {
     double speed_m_s = 0;
   };
 
+  /// Factors that the forecast is known to allow from some time on, under a live wind of up to some speed. Finding that
+  /// out takes a look at every period, and each new process takes all the run's inputs.
+  struct AllowedFactors {
+    Milliseconds from_ms = 0;
+    double live_m_s = 0;
+    std::vector<double> by_ground;
+  };
+
+  /// Returns whether it has found no fault.
+  bool check_news(const std::map<Milliseconds, Reading>& news, double live_m_s, const Settings& text) const;
+  void find_strongest_live_wind(const Weather& weather, Milliseconds now_ms);
   Fastest fastest(const ByClass& moisture_pct, double wind_m_s, const SpreadFactors& factors) const;
   Fastest fastest(const ByClass& moisture_pct, double wind_m_s) const {
     return fastest(moisture_pct, wind_m_s, factors_);
@@ -63,6 +74,8 @@ class SpeedLimit {
   Tick ticks_;
   bool may_have_wind_ = true;
   double strongest_live_wind_m_s_;
+  std::optional<Milliseconds> live_wind_outdated_at_ms_;
+  std::shared_ptr<const AllowedFactors> allowed_;
   std::uint32_t most_steps_in_tick_ = Halo::kWidth;
   std::unordered_map<Milliseconds, Milliseconds> steps_ms_;  ///< by the periods' starts
 };
