@@ -11,4 +11,4 @@ The wind is found by halving.
 
 **Cost.** A standby holds the model's form of the inputs, and spends the time to add each once.
 
-**Test.** `ManyInputs.LosingTheLeaderDelaysNoTick`.
+**Tests.** `ManyInputs.LosingTheLeaderDelaysNoTick` and transcript 760.
