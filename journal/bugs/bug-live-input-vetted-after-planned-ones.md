@@ -15,7 +15,7 @@ The first version did so for each input, and a simulated run with a slow model t
 
 **The delay** (K40). In the simulator it was 104 ticks with 8,000 planned inputs, against 8 with one. A model may now say which inputs *commute*: they are accepted and act the same wherever they come among the others.
 The leader adds such planned inputs once, and tries such live ones on the model that has everything. All of the hotspot's inputs commute, and all of the wildfire's but its weather.
-`ManyInputs.PlannedOnesDoNotDelayALiveOne` fails without that.
+`ManyInputs.PlannedOnesDoNotDelayALiveOne` fails without that. Beside 14 MiB of planned perimeters, a real run bound a wind 147 ticks ahead before, and 9 now.
 
 **What is left.** Live weather still waits for planned weather to be added twice, and so does any input of a model that says nothing. One pass cannot be avoided: only the model knows whether a later input is still accepted, and once the live one is acknowledged it is too late to ask.
 The second pass, and the first attempt that misses its tick, could be. A trial also steps the overlapping inputs of its own tick. `KnownIssue.PlannedInputsThatDoNotCommuteDoNotDelayALiveOne` shows the first case.

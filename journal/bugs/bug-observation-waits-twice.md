@@ -8,4 +8,4 @@
 
 **Cost.** In a burst of very large inputs the last get 503, where they waited.
 
-**Test.** `GatewayFollows.WhatAnInputHasWaitedAlreadyCountsTowardsItsTimeout`.
+**Test.** `GatewayFollows.WhatAnInputHasWaitedAlreadyCountsTowardsItsTimeout`. By hand, with the stores frozen and the worker frozen for 1.5 s, the 503 came after 9.5 s before, and after 8.0 s now. The wait for the thread has no test.

@@ -123,6 +123,20 @@ def test_a_mistake_in_the_controls_is_refused_with_its_cause(tmp_path):
     assert "than the model can follow" in tickgrid("reference", grass(tmp_path, tick_s=1200), "--inputs", log).stderr
 
 
+def test_factors_that_were_allowed_are_weighed_again_under_a_stronger_wind(tmp_path):
+    def refusal_of(*inputs):
+        log = log_of(tmp_path, *enumerate(inputs, 1))
+        return tickgrid("reference", grass(tmp_path, tick_s=120), "--ticks", 1, "--inputs", log).stderr
+
+    fast, slow = (dict(kind="controls", spread_factors={"102": factor}) for factor in (10, 0.1))
+    assert not refusal_of(fast, slow, fast)
+    wind = dict(kind="wind", speed_m_s=20, from_deg=0)
+    for gale in wind, dict(kind="forecast", bands=[dict(wind_m_s=20, wind_from_deg=0)]):
+        assert not refusal_of(fast, slow, gale)
+        assert "than the model can follow" in refusal_of(fast, slow, gale, fast)
+        assert "than the model can follow" in refusal_of(fast, gale)
+
+
 def test_a_cluster_under_live_controls_equals_the_reference(up, tmp_path):
     land = Landscape(tmp_path)
     scenario = land.scenario(land.layers(), ticks=ENDLESS, tick_s=4, start="2024-08-01T12:00")
