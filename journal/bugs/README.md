@@ -646,6 +646,12 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A new leader gave its model every input before it sealed a tick](bug-new-leader-adds-every-input.md)
 - [An observation waited beyond its 8 s](bug-observation-waits-twice.md)
 - [An input that crashed a model with threads took the leader with it](bug-trial-without-a-copy.md)
+- [An etcd 3.4 with a configuration file never answered, and nothing said why](bug-etcd-without-its-gateway.md)
+- [A checkpoint could be announced by the entry that dropped it](bug-announced-checkpoint-is-displaced.md)
+- [The first line of a station's new table did not reach the fuel](bug-first-line-of-a-new-table-is-lost.md)
+- [Starved coordinators took the lead from each other without end](bug-starved-coordinators-take-turns.md)
+- [Three times and a height were misread in silence](bug-times-and-heights-misread.md)
+- [A wind outran the tick once the weather before it had changed](bug-weather-outruns-the-tick-after-a-change.md)
 
 ## Found at 3dd28d8b, and open
 
@@ -656,7 +662,6 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
 - [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
 - [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
-- [An etcd 3.4 with a configuration file never answers](bug-etcd-without-its-gateway.md)
 - [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
 - [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
 - [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
