@@ -36,7 +36,7 @@ double estimate_weight(const auto& enter, const auto& weigh, u64 seed) {
 }
 
 double tiles_within(const Bounds& bounds) {
-  return double((bounds.east - bounds.west) / kTileSide + 2) * double((bounds.south - bounds.north) / kTileSide + 2);
+  return (double(bounds.east - bounds.west) / kTileSide + 2) * (double(bounds.south - bounds.north) / kTileSide + 2);
 }
 
 }  // namespace
