@@ -92,7 +92,7 @@ class Files:
         subprocess.run(["gdalinfo", "-stats", self.folder / "wind.grib2"], capture_output=True, check=True)
         return self.grib(self.wind(OTHER_WIND, hour=11), self.wind())
 
-    def netcdf(self, hours=(11, 12, 13), labels={}, clock={}, bounds=None, lead=None, system=SPHERE):
+    def netcdf(self, hours=(11, 12, 13), labels={}, clock={}, bounds=None, lead=None, system=SPHERE, t="time"):
         x, y, _ = self.at(system)
         with netCDF4.Dataset(self.folder / "wind.nc", "w") as file:
 
@@ -100,18 +100,18 @@ class Files:
                 file.createVariable(name, "f8", axes).setncatts(its_labels)
                 file[name][...] = values
 
-            for name, size in dict(time=3, y=3, x=3, two=2).items():
+            for name, size in {t: 3, "y": 3, "x": 3, "two": 2}.items():
                 file.createDimension(name, size)
             clock = clock | (dict(bounds="time_bnds") if bounds else {})
-            variable("time", "time", hours, units="hours since 2024-08-01", **clock)
+            variable(t, t, hours, units="hours since 2024-08-01", **clock)
             for axis, middle, name, side in [("y", y, "latitude", "north"), ("x", x, "longitude", "east")]:
                 names = dict(standard_name=f"grid_{name}", units="degrees")
                 names = names if system == ROTATED else dict(standard_name=name, units=f"degrees_{side}")
                 variable(axis, axis, middle + np.arange(-1, 2) / 4, axis=axis.upper(), **names)
             if bounds:
-                variable("time_bnds", ("time", "two"), np.add.outer(hours, bounds))
+                variable("time_bnds", (t, "two"), np.add.outer(hours, bounds))
             if lead:
-                variable("step", ("time",) if np.ndim(lead) else (), lead, units="hours")
+                variable("step", (t,) if np.ndim(lead) else (), lead, units="hours")
                 labels = labels | dict(coordinates="step")
             if system == ROTATED:
                 pole = dict(grid_north_pole_latitude=31.758, grid_north_pole_longitude=87.597, earth_radius=6371229.0)
@@ -119,7 +119,7 @@ class Files:
                 labels = labels | dict(grid_mapping="pole")
             for name, code, *values in zip(("u10", "v10"), "xy", OTHER_WIND, self.along(system), OTHER_WIND):
                 own = dict(units="m s-1", standard_name=f"{code}_wind") | labels
-                variable(name, ("time", "y", "x"), np.reshape(values, (3, 1, 1)) * np.ones((3, 3)), **own)
+                variable(name, (t, "y", "x"), np.reshape(values, (3, 1, 1)) * np.ones((3, 3)), **own)
         return dict(wind="wind.nc")
 
     def means(self, axes=("time", "two"), first_hour=11, **labels):
@@ -150,6 +150,9 @@ READ = {
     ),
     "means dated by their ends": lambda f: f.netcdf((12, 13, 14), MEAN, bounds=(-1, 0)),
     "means dated by their middles": lambda f: f.netcdf((11.5, 12.5, 13.5), MEAN, bounds=(-0.5, 0.5)),
+    "means over an axis of any name": lambda f: f.netcdf(
+        (12, 13, 14), dict(cell_methods="t: mean"), bounds=(-1, 0), t="t"
+    ),
     "bounds in units of their own": lambda f: f.means(first_hour=0, units="hours since 2024-08-01 11:00"),
     "bounds with their axes swapped": lambda f: f.means(("two", "time")),
     "moments with bounds": lambda f: f.netcdf(labels=dict(cell_methods="time: point"), bounds=(-1, 0)),

@@ -113,7 +113,11 @@ def are_periods(texts: set[str]) -> bool:
 def is_mean_over_time(layer: Layer) -> bool:
     methods = re.findall(r"((?:\w+: *)+)(\w+)", layer.metadata.get("cell_methods", "").lower())
     others = [layer.metadata.get(label, "").lower() for label in LABELS_OF_MEANS]
-    is_mean = any(method == "mean" and re.search("time|da(y|te)|step", names) for names, method in methods)
+    axes = [
+        "time|da(y|te)|step",
+        *(rf"\b{re.escape(one.name.lower())}:" for one in coordinates_of(layer) if is_a_date(one)),
+    ]
+    is_mean = any(method == "mean" and re.search("|".join(axes), names) for names, method in methods)
     return is_mean or bool({"avg", "average"} & {*others})
 
 
