@@ -10,4 +10,11 @@
 
 **Test.** `test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour`.
 
-**Cost.** None. No release has gone on from a run's fuel, so no stored run changes.
+**Two more of the kind**, by the same finder.
+
+- Rain that fell between two tables of running totals was lost. A total that differs from the run's may also be a reset, or another gauge's, so such a table is now refused until it begins with a line that the run has.
+- After gridded new weather, a station went on from the driest square, and after a scenario's rasters from their mean. It is now the mean on both routes, of about a thousand squares for new weather.
+
+The two tests after that one show these.
+
+**Cost.** That refusal. No release has gone on from a run's fuel, so no stored run changes.

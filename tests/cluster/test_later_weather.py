@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 import tickgrid as client
 from cluster import ROOT, TIMEOUT_S, tickgrid
-from fires import CALM, write_scenario
+from fires import CALM, Landscape, write_scenario
 from osgeo import gdal
 from snapshots import succeed
 from test_every_route import LIVE, outcome
-from test_new_weather import log_of, settings_file, snapshot_of
+from test_new_weather import log_of, printed, settings_file, snapshot_of
 from test_producers import TABLES
 
 pytestmark = pytest.mark.usefixtures("own_cache")
@@ -73,6 +73,41 @@ def test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour(tmp_path, r
     dry, wet, damp = "32,15", "18,95", "22,40"
     right = outcome("reference", having(lines(0, (dry, wet, damp), joined_mm)))
     assert given(having(lines(0, (dry, dry), old_mm)), 0, lines(1, (wet, damp), new_mm), **LIVE) == right
+
+
+def test_a_running_total_that_has_grown_between_two_tables_is_refused(tmp_path):
+    def totals(first, *mm):
+        rows = (f"{first + n},30,20,8,270,{total}\n" for n, total in enumerate(mm))
+        return "hours_since_start,temp_c,rh_pct,wind_mph,wind_from_deg,rain_so_far_mm\n" + "".join(rows)
+
+    (tmp_path / "pine.csv").write_text(totals(0, 2, 2))
+    path = scenario(tmp_path, 48, dict(file="pine.csv") | LIVE, hold_last_weather=True)
+    for first in (1, 2):
+        assert "the rain before it is not known" in given(path, 0, totals(first, 8, 8), **LIVE)
+    assert " " not in given(path, 0, totals(2, 2, 2), **LIVE) != given(path, 0, totals(1, 2, 8), **LIVE)
+
+
+def test_a_station_goes_on_from_the_mean_of_new_rasters_as_from_a_scenarios(tmp_path):
+    land = Landscape(tmp_path)
+    fuel = {"fuel": land.write("fuel.tif", np.full((130, 150), 102))}
+    moisture = np.full((130, 150), 14.0)
+    moisture[:4, :4] = 3
+    rasters = dict(wind_mph=10, wind_from_deg=270) | dict.fromkeys(MOISTURES.split(",")[:3], "m.tif") | LIVE
+    land.write("m.tif", moisture)
+    text = "hours_since_start,wind_mph,wind_from_deg,temp_c,rh_pct\n1,10,270,22,60\n2,10,270,22,60\n"
+    station = (12, dict(kind="forecast", text=text) | LIVE)
+
+    def having(weather):
+        quiet = dict(smoke=dict(g_per_kg=0), embers=dict(per_hectare=0), tick_s=300, cell_m=30)
+        return land.scenario(fuel, ticks=24, weather=weather, ignitions=[dict(x=40, y=65)], **quiet)
+
+    def burnt(path, *inputs):
+        last = succeed("reference", path, "--inputs", log_of(tmp_path, *inputs)).splitlines()[-1]
+        return json.loads(last)["totals"]["burnt_cells"]
+
+    right = burnt(having(rasters), station)
+    news = printed(snapshot_of(having(SOAKED), 1), settings_file(tmp_path, **rasters))
+    assert burnt(having(SOAKED), (0, news), station) == pytest.approx(right, rel=0.05)
 
 
 def stream(units, speed):

@@ -23,6 +23,13 @@ def test_a_what_if_that_begins_after_the_forecasts_end_is_refused(up, tmp_path):
     assert partly["state"] == "done" and "warning: the forecast ends before 1 of the added inputs" in partly["warnings"]
 
 
+def test_no_forecast_is_ordered_from_a_gateway_that_hears_no_leader(up, tmp_path):
+    cluster = up(grass_fire(tmp_path, 100_000, tick_s=10), 1, gateways=2)
+    cluster.await_tick(0)
+    cluster.gateway.post("/v1/pause")
+    visit(cluster, "what_ifs.cjs", "cut_off", state="halted")
+
+
 def test_a_forecast_that_the_run_has_passed_says_so(up, tmp_path):
     cluster = up(grass_fire(tmp_path, 100_000, tick_s=10), 1)
     cluster.await_tick(0)

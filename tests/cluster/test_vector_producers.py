@@ -379,6 +379,12 @@ def test_a_road_in_a_tunnel_stops_no_fire(labels):
     assert fire(barriers=saved(roads), barriers_ignore_properties=list(labels)) == stopped()
 
 
+def test_only_a_known_word_makes_a_road_a_tunnel():
+    for empty in ("NA", "N/A", "-", "0.0"):
+        assert stopped(highway="primary", tunnel=empty) == stopped()
+    assert '"Unknown", which is not understood' in refusal(barriers=saved(feature(LINE, tunnel="Unknown")))
+
+
 def test_a_number_that_may_be_a_size_is_not_passed_over_beside_a_time():
     assert advised("ignitions_ignore_properties", ignitions=saved(feature(SPOT, time=LIT, r=200))) == lit(
         SPOT, time=LIT

@@ -4,7 +4,7 @@ import { containsExtent } from "ol/extent.js";
 import { recall, remember } from "./address.js";
 import { areaInWords, byId, element, isPressed, notice, press, warn } from "./dom.js";
 import { save } from "./downloads.js";
-import { repeat, requestDesk } from "./gateway.js";
+import { leaveDeskIfCutOff, repeat, requestDesk } from "./gateway.js";
 import { extentOf, landscapeOf } from "./grid.js";
 import { keyOf } from "./layers.js";
 import { inFormsWords, inputInWords } from "./marks.js";
@@ -204,6 +204,7 @@ export function offerForecasts(map, model, run, fireLayer, pin) {
     fail("");
     try {
       const order = { hours: form.hours.valueAsNumber, members: Number(form.members.value), places: places(), inputs: await whatIf.lines() };
+      leaveDeskIfCutOff();
       awaited = (await (await requestDesk("v1/forecasts", { method: "POST", body: JSON.stringify(order) })).json()).id;
       byId("order-progress").hidden = false;
     } catch (error) {

@@ -163,6 +163,8 @@ export const getInputLog = async () => parseLines(await (await request("v1/input
 
 /** A forecast is on one gateway only, so all requests about forecasts go to the same one until that fails. */
 let desk = "";
+/** A gateway that hears no leader still has its old forecasts, but can make no new one. */
+export const leaveDeskIfCutOff = () => cutOff.has(desk) && ([desk] = bestFirst());
 export async function requestDesk(path, { timeoutMs = LONGEST_ANSWER_MS, ...options } = {}) {
   try {
     return await requestFrom(desk, path, { ...options, signal: AbortSignal.timeout(timeoutMs) });

@@ -80,6 +80,17 @@ const CASES = {
     await page.unrouteAll({ behavior: "ignoreErrors" });
   },
 
+  async cut_off(page) {
+    const json = { ...(await (await page.request.get(`${url}/v1/status`)).json()), state: "halted", leader: null };
+    await page.route(`${url}/v1/status*`, (route) => route.fulfill({ json }));
+    await open(page);
+    await page.locator("#state", { hasText: "paused" }).waitFor();
+    await page.fill("[name=hours]", "0.1");
+    const [order] = await Promise.all([page.waitForRequest((one) => one.method() === "POST"), page.click("#compute")]);
+    assert.equal(order.url(), `${json.other_gateways[0]}/v1/forecasts`);
+    await shows(page, "#outlook-title", "Forecast until");
+  },
+
   async passed(page) {
     await open(page);
     await shows(page, "#towns", "Near");

@@ -198,9 +198,13 @@ const Label* Labels::other_category() const {
 }
 
 const Label* Labels::underground() const {
-  const auto says_so = [](const Label& label) {
+  const auto says_so = [&](const Label& label) {
     const std::string value = plain(label.value);
-    if (label.name == "tunnel") return !is_among(value, kDenials);
+    if (label.name == "tunnel" && !is_among(value, kTunnels) && !is_among(value, kDenials)) {
+      doubt_("its " + in_quotes(label.written) + " is " + in_quotes(label.value) +
+             R"(, which is not understood; write "yes" or "no", or )" + choices_.advice_to_ignore({label.written}));
+    }
+    if (label.name == "tunnel") return is_among(value, kTunnels);
     if (label.name == "location") return value == "underground";
     // GDAL keeps OpenStreetMap's rarer tags in one text.
     if (label.name == "other_tags")

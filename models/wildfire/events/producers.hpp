@@ -97,7 +97,21 @@ inline const Names kOtherCategories{
     "foam_drop",      "water_drop",       "cloud_cover",   "ir_cloud",          "possible_ir"};
 
 /// The values of `tunnel` on a road in the open. Geofabrik writes T and F.
-inline const Names kDenials{"no", "n", "f", "false", "0", "none", "null", "nan"};
+inline const Names kDenials{"no", "n", "f", "false", "0", "0_0", "none", "null", "nan", "na", "n_a", ""};
+/// OpenStreetMap's values of `tunnel`, and the ways of saying yes.
+inline const Names kTunnels{"yes",
+                            "y",
+                            "t",
+                            "true",
+                            "1",
+                            "1_0",
+                            "tunnel",
+                            "culvert",
+                            "flooded",
+                            "covered",
+                            "passage",
+                            "building_passage",
+                            "avalanche_protector"};
 /// How the NHD's codes of underground conduits and pipelines begin.
 inline const Names kBuriedWaters{"4200", "42803", "42804", "42807", "42808", "42811", "42812"};
 

@@ -102,13 +102,13 @@ TIME_IN_WORDS = "|".join(
 )
 WHOLE_TIME = (
     r"(?<!\d)(\d{4})-?(\d\d)-?(\d\d)[t _](\d\d)(?::?(\d\d))?(?::?(\d\d)(?:\.0+)?)?"
-    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-]| +[+-] ?\d)"
+    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-]| +[+-] ?\d|_\d{2,3}(?![\dmf]))"
 )
 # A day, and the times at which a period of it begins and ends.
 PERIOD = r"(?<!\d)(\d{4}-?\d\d-?\d\d)[t _](\d\d:?\d\d)[ _]?-(\d\d:?\d\d)(?![a-z\d+-])"
 # The tags that say when a raster holds. TIFFTAG_DATETIME is when it was saved.
 TAGS_OF_TIMES = (
     r"(nc_global#)?(valid.*(time|date|at|from)(_?utc)?|(date_?)?time(stamp)?(_?utc)?|forecast_?(time|date|hour|period)"
-    r"|lead(_?time)?|step|f(xx|hr?)|(system[:_])?time_start|start_?time|time_coverage_start)"
+    r"|lead(_?time)?|step|f(xx|hr?)|hour|(system[:_])?time_start|start_?time|time_coverage_start)"
     r"|date|valid"
 )

@@ -33,6 +33,7 @@ ORIGIN = re.compile(
 REAL_CALENDARS = ["", "standard", "gregorian", "proleptic_gregorian"]
 CALENDARS_OF_365_DAYS = ["noleap", "365_day"]
 OF_ISSUE = re.compile(r"ref(erence)?[ _]?time|(?<![a-z])(init|issue|run[ _]?time)")
+OF_END = re.compile(r"(?<![a-z])(end|until|expir)")
 # cfgrib's and THREDDS's.
 LABELS_OF_MEANS = ["GRIB_stepType", "Grib_Statistical_Interval_Type", "Grib2_Statistical_Process_Type"]
 
@@ -91,7 +92,7 @@ def texts_with_times(layer: Layer) -> list[str]:
 
 def time_in(text: str) -> datetime | None:
     """In UTC, if it has one whole time with its zone, and no sign of another."""
-    if not (parts := re.search(WHOLE_TIME, text := text.lower())) or OF_ISSUE.search(text):
+    if not (parts := re.search(WHOLE_TIME, text := text.lower())) or OF_ISSUE.search(text) or OF_END.search(text):
         return None
     *numbers, sign, zone_h, zone_min = parts.groups("0")
     ahead = timedelta(hours=int(zone_h), minutes=int(zone_min)) * (-1 if sign == "-" else 1)

@@ -10,11 +10,16 @@
 
 namespace tickgrid::models::fire {
 
+struct Rain {
+  double mm = 0;                        ///< since the reading before
+  std::optional<double> total_mm = {};  ///< what the gauge shows, if it keeps a running total
+};
+
 struct Air {
   double time_s = 0;
   double temperature_c = 0;
   double humidity_pct = 0;
-  double rain_mm = 0;  ///< since the reading before
+  Rain rain = {};
 };
 
 /// Of 1-, 10- and 100-hour fuel.
@@ -24,7 +29,7 @@ using DeadFuel = std::array<double, 3>;
 struct EarlierFuel {
   double time_s = 0;
   DeadFuel moisture_pct = {};
-  double rain_mm = 0;  ///< since the line before
+  Rain rain = {};
 };
 
 /// At each reading. They are in order, and not none. `earlier` is before the first.

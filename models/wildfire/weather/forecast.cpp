@@ -179,7 +179,7 @@ OtherMoistures other_moistures(const File& file, const Csv& csv, const Times& ti
       continue;
     }
     if (kind <= kDead100h && others.air.empty())
-      others.air = read_air(csv, times.rows_s, reset_s, file.earlier.rain_mm_at(first_s), doubt);
+      others.air = read_air(csv, times.rows_s, reset_s, file.earlier.rain_at(first_s), doubt);
     if (kind <= kDead100h && !others.air.empty()) {
       for (const DeadFuel& dead_pct : dead_moistures_pct(others.air, file.earlier.latest_before(first_s))) {
         others.pct[key].push_back(to_tenths(dead_pct[kind]));
@@ -236,7 +236,7 @@ Readings read_file(const File& file, Calendar& calendar, const Doubt& doubt) {
     if (const Milliseconds start_ms = clamped_ms(times.rows_s[row]); start_ms < kNeverMs)
       readings.lines[start_ms] = reading;
     EarlierFuel& fuel = readings.fuel.emplace_back(EarlierFuel{times.rows_s[row]});
-    if (!others.air.empty()) fuel.rain_mm = others.air[row].rain_mm;
+    if (!others.air.empty()) fuel.rain = others.air[row].rain;
     for (const FuelClass dead : {kDead1h, kDead10h, kDead100h}) {
       const auto exact = others.exact_pct.find(kMoistureKeys[dead]);
       fuel.moisture_pct[dead] = exact != others.exact_pct.end() ? exact->second[row] : reading.moisture_pct[dead];

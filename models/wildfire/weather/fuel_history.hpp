@@ -22,9 +22,10 @@ class FuelHistory {
     const auto later = first_from(time_s);
     return later != lines_->begin() ? std::optional(*std::prev(later)) : std::nullopt;
   }
-  double rain_mm_at(double time_s) const {
-    const auto line = first_from(time_s);
-    return line != lines_->end() && line->time_s == time_s ? line->rain_mm : 0;
+  /// That of the line of that very time. Without one, none has fallen since the line before.
+  Rain rain_at(double time_s) const {
+    if (const auto line = first_from(time_s); line != lines_->end() && line->time_s == time_s) return line->rain;
+    return {0, latest_before(time_s).value_or(EarlierFuel{}).rain.total_mm};
   }
 
   /// These are in order, and take the place of all from the first of them on.

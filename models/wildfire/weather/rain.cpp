@@ -162,6 +162,18 @@ void refuse_deluge(const Column& fallen) {
   }
 }
 
+/// A total that has changed may have caught rain, have been reset, or be another gauge's.
+void go_on_from(const Rain& known, Rain& first, const Column& total) {
+  constexpr double kRounding_mm = 0.15;
+  first.mm = known.mm;
+  const double first_mm = first.total_mm.value();
+  if (first_mm == 0 || std::abs(first_mm - known.total_mm.value_or(first_mm)) < kRounding_mm) return;
+  total.doubt(total.station.place(0, total.heading) +
+              " is not the total that the run has for that time, so the rain before it is not known; begin with a "
+              "line that the run has, or give the rain since the line before, as rain_since_last_" +
+              total.unit);
+}
+
 struct Gauge {
   const char* name;
   std::vector<double> (*fallen_mm)(Column);
@@ -205,8 +217,9 @@ std::string not_understood(const std::string& heading) {
 
 }  // namespace
 
-std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                                 double first_mm, const Doubt& doubt) {
+std::vector<Rain> read_rain(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
+                            const Rain& known, const Doubt& doubt) {
+  std::vector<Rain> rain(station.rows());
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
       Column column{station, gauge.name + unit, unit, times_s, reset_s, doubt, {}};
@@ -216,17 +229,19 @@ std::vector<double> read_rain_mm(const Csv& station, std::span<const double> tim
         const double depth = is_trace ? 0 : station.number_within(row, column.heading, 0, kWettestYear_mm);
         column.mm.push_back((unit == "in" ? 25.4 : 1) * depth);
       }
-      column.mm = gauge.fallen_mm(column);
-      if (gauge.fallen_mm == so_far) column.mm.front() = first_mm;
+      const std::vector<double> written_mm = std::exchange(column.mm, gauge.fallen_mm(column));
       refuse_deluge(column);
-      return std::move(column.mm);
+      for (std::size_t row = 0; row < rain.size(); ++row)
+        rain[row] = {column.mm[row], gauge.fallen_mm == so_far ? std::optional(written_mm[row]) : std::nullopt};
+      if (gauge.fallen_mm == so_far) go_on_from(known, rain.front(), column);
+      return rain;
     }
   }
   for (const std::string& heading : station.headings()) {
     if (may_be_rain(heading) && !is_blank(station, heading)) throw UserError(not_understood(heading));
     if (is_like_rain(station, heading) && !is_blank(station, heading)) doubt(not_understood(heading));
   }
-  return std::vector<double>(station.rows());
+  return rain;
 }
 
 }  // namespace tickgrid::models::fire

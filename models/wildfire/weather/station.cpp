@@ -144,16 +144,16 @@ std::pair<Csv, std::string> read_station(const std::string& text, const ReadingR
 }
 
 std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                          double first_rain_mm, const Doubt& doubt) {
+                          const Rain& first_rain, const Doubt& doubt) {
   std::vector<Air> readings;
   if (!station.has("rh_pct") || !(station.has("temp_c") || station.has("temp_f"))) return readings;
-  const std::vector<double> rain_mm = read_rain_mm(station, times_s, reset_s, first_rain_mm, doubt);
+  const std::vector<Rain> rain = read_rain(station, times_s, reset_s, first_rain, doubt);
   for (std::size_t row = 0; row < station.rows(); ++row) {
     Air& air = readings.emplace_back(Air{times_s[row]});
     air.temperature_c = station.has("temp_c") ? station.number_within(row, "temp_c", -50, 55)
                                               : (station.number_within(row, "temp_f", -58, 131) - 32) / 1.8;
     air.humidity_pct = station.number_within(row, "rh_pct", 1, 100);
-    air.rain_mm = rain_mm[row];
+    air.rain = rain[row];
   }
   return readings;
 }

@@ -14,6 +14,6 @@ std::pair<Csv, std::string> read_station(const std::string& text, const ReadingR
 
 /// Nothing unless the table has the temperature and the humidity. See read_rain_mm() for `reset_s`.
 std::vector<Air> read_air(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                          double first_rain_mm, const Doubt& doubt);
+                          const Rain& first_rain, const Doubt& doubt);
 
 }  // namespace tickgrid::models::fire

@@ -261,7 +261,9 @@ Period Weather::beneath(const Period& winds, const Period& before, const Gridded
 void Weather::revise(const GriddedNews& news, Milliseconds issued_ms, const Settings& input) {
   const Forecast given = periods_of(news, input);
   if (news.grid->has_moisture()) {
-    std::vector<EarlierFuel> fuel = fuel_of(given);
+    std::vector<EarlierFuel> fuel;
+    for (const Period& band : given)
+      fuel.push_back({band.start_ms / 1000.0, news.grid->mean_moistures_pct(fuel.size())});
     drop_before(issued_ms / 1000.0, fuel);
     fuel_.replace_by(fuel);
   }

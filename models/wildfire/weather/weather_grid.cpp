@@ -171,4 +171,21 @@ LocalWeather WeatherGrid::worst_of(std::size_t band) const {
   return worst;
 }
 
+std::array<double, 3> WeatherGrid::mean_moistures_pct(std::size_t band) const {
+  constexpr std::int64_t kMostEachWay = 32;
+  const std::int64_t columns = std::min(zones_.columns, kMostEachWay);
+  const std::int64_t rows = std::min(zones_.rows, kMostEachWay);
+  const auto plot = [&](std::int64_t n, std::int64_t of, std::int64_t zones) {
+    return std::uint32_t((2 * n + 1) * zones / (2 * of) << zones_.bits);
+  };
+  std::array<double, 3> pct{};
+  for (std::int64_t n = 0; n < columns * rows; ++n) {
+    const LocalWeather one =
+        at(band, {plot(n % columns, columns, zones_.columns), plot(n / columns, rows, zones_.rows)});
+    for (std::size_t kind = 0; kind < pct.size(); ++kind) pct[kind] += one.dead_moisture_tenths_pct[kind];
+  }
+  for (double& sum : pct) sum /= double(10 * columns * rows);
+  return pct;
+}
+
 }  // namespace tickgrid::models::fire

@@ -51,6 +51,8 @@ class WeatherGrid {
   LocalWeather at(std::size_t band, Point plot) const;
   /// The strongest wind and the driest fuels of a band.
   LocalWeather worst_of(std::size_t band) const;
+  /// Of the dead fuels, over about a thousand zones that are evenly spread. It must have moistures.
+  std::array<double, 3> mean_moistures_pct(std::size_t band) const;
 
  private:
   static constexpr std::size_t kWindPlanes = 2;
