@@ -97,10 +97,11 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
   const std::optional<u64> cells = co_await services.gateway.inspect(look);
   if (!cells) co_return Survey{};
   const grid::Window whole = grid::window_of_survey(*cells);
-  Survey survey = co_await survey_through(services, request, whole);
-  const std::optional<grid::Window> closer = grid::closer_window(survey, whole, *cells);
-  if (closer) survey = co_await survey_through(services, request, *closer);
-  co_return survey;
+  const Survey first = co_await survey_through(services, request, whole);
+  const std::vector<grid::Window> windows = grid::closer_windows(first, whole, *cells);
+  std::vector<Survey> closer(windows.size());
+  for (std::size_t n = 0; n < windows.size(); ++n) closer[n] = co_await survey_through(services, request, windows[n]);
+  co_return grid::sample_of(closer.empty() ? std::span(&first, 1) : closer);
 }
 
 }  // namespace

@@ -176,7 +176,44 @@ TEST(Observation, IsWeighedByManyCellsHoweverMuchSmokeThereIs) {
   const Window whole = window_of_survey(kWithSmoke);
   const Survey first = through(whole);
   ASSERT_LT(first.cells.size(), 100U);
-  EXPECT_GT(through(closer_window(first, whole, kWithSmoke).value()).cells.size(), 2000U);
+  EXPECT_GT(through(closer_windows(first, whole, kWithSmoke).at(0)).cells.size(), 2000U);
+}
+
+TEST(Observation, IsWeighedByManyCellsOfSmallFiresThatLieFarApart) {
+  const auto model = read_scenario("test", R"(model = "wildfire"
+seed = 7
+ticks = 100
+[wildfire]
+cell_m = 10
+tick_s = 30
+wind_height = "midflame"
+landscape = { generate = "uniform", fuel = 4, side_m = 100000 }
+weather = { wind_m_s = 0, wind_from_deg = 270, m1_pct = 4, m10_pct = 5, m100_pct = 6, mherb_pct = 30, mwoody_pct = 60 }
+ignitions = [{ x = 100, y = 100, radius_m = 180 }, { x = 9000, y = 9000, radius_m = 200 }]
+embers.per_hectare = 0
+smoke.g_per_kg = 0
+)",
+                                   bundled(), {})
+                         .kernel;
+  Reference grid(*model);
+  grid.step();
+  const auto share_in_the_west = [](const Survey& survey) {
+    return double(std::ranges::count_if(survey.cells, [](Point cell) { return cell.x < 5000; })) /
+           double(survey.cells.size());
+  };
+  const auto through = [&](const Window& window) {
+    return survey_from(std::array{grid.capture(window)}, window, *model, 0);
+  };
+  constexpr u64 kWithSmoke = 50'000'000;
+  const Window whole = window_of_survey(kWithSmoke);
+  const Survey first = through(whole);
+  ASSERT_LT(first.cells.size(), 30U);
+  std::vector<Survey> closer;
+  for (const Window& window : closer_windows(first, whole, kWithSmoke)) closer.push_back(through(window));
+  ASSERT_EQ(closer.size(), 2U);
+  const Survey sample = sample_of(closer);
+  EXPECT_GT(sample.cells.size(), 2000U);
+  EXPECT_NEAR(share_in_the_west(sample), share_in_the_west(through({{0, 0, kMapSide, kMapSide}})), 0.01);
 }
 
 TEST(Observation, ThatWasLoggedKeepsItsMeaning) {
