@@ -46,5 +46,4 @@ After gridded moistures, a table goes on from the scenario's mean, or from new w
 - A direction on a GRIB's grid whose flag is set. The standard has it from true north, but no real file was at hand to show that producers agree.
 - A netCDF's plain `time` beside a lead, unless the leads differ and all give one time of issue. CF would make it the valid time, and WeatherBench's is that of issue.
 - Messages on different grids in one file. GDAL could open each by itself, but `cat` is easy to leave out.
-
-A file's name is still no label, so a date in it is neither read nor refused.
+- [A time that is only in a file's name](bugs/bug-time-only-in-a-files-name.md).

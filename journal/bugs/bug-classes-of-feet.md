@@ -18,6 +18,9 @@ For a while `slope_unit` made them count too. That was wrong: it says that they 
 What still passes is such slopes rounded to whole degrees, beside LANDFIRE's trees. Nothing tells those from the files of Tubbs and Camp (`tests/known_issues/test_slopes_from_feet.py`).
 A name counts only if it is LANDFIRE's whole pattern, and no fuel lies above 4,450, as none does in metres under LANDFIRE
 (`test_a_name_vouches_for_metres_only_if_it_and_the_land_can_be_landfires`).
+Feet that were converted from whole metres, as LANDFIRE's are, show it: only a third of all whole numbers can occur. The import now asks about those too
+(`test_feet_that_were_whole_metres_do_not_pass_beside_landfires_trees`). What stays is feet from a finer source, below 4,450, with whole slopes of which under a tenth pass 45 degrees.
+Call those numbers metres, and every layer is that of a sound landscape with hills 3.28 times as high, which must be read with no question, as the released scenarios are. Only a map of the world's heights could tell.
 With `elevation_unit = "ft"`, slopes that fit the elevations as metres are refused.
 Gaps in the slopes over a plain's one hill were tried too, and are refused.
 

@@ -16,3 +16,5 @@ the four assertions that use `misspellings.hpp`, each of the four slips fails it
 
 **Since then** `misspellings.hpp` was deleted, as it protected only an author who both misspells a function and lists it as omitted, and was then put back for that author.
 A name that is further off, beside its entry in `omits`, is a helper like any other: nothing in such a model tells that it was meant to be called.
+Its source is that of a sound model which omits the function, says so, and has a public helper that happens to take the same arguments. That model must compile.
+Nor does the library tell, since a member that is never called leaves no symbol.

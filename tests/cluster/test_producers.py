@@ -333,6 +333,14 @@ def test_slopes_that_were_made_from_feet_do_not_prove_metres(tmp_path):
     assert last_record(land.scenario(layers | dict(elevation_unit="m"), ticks=10))["totals"]["burnt_cells"] > 0
 
 
+@pytest.mark.parametrize("whole", [np.rint, np.floor, np.asarray])
+def test_feet_that_were_whole_metres_do_not_pass_beside_landfires_trees(tmp_path, whole):
+    land = Landscape(tmp_path)
+    land.values["elevation"] = feet = whole(np.rint(land.values["elevation"] / 4) / 0.3048)
+    land.values["slope"] = np.rint(np.degrees(np.arctan(np.hypot(*np.gradient(feet, 30)))))
+    assert 'set elevation_unit = "m" or "ft"' in refusal(land.scenario(land.layers()))
+
+
 AS_IF = {
     "rain beside precipitation": (
         "time,temperature_2m (°C),relative_humidity_2m (%),rain (mm),precipitation (mm),wind_speed_10m (km/h),"

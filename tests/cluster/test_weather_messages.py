@@ -215,3 +215,29 @@ def test_new_rasters_are_brought_to_the_runs_height(tmp_path, height):
     at_20_ft = files.geotiff(*hourly("20 ft wind speed 2024-08-01T{}:00Z"))
     [got] = files.on_both_routes(files.grib(files.wind()) if height == "20ft" else at_20_ft, wind_height=height)
     assert is_the_west_winds(files, got)
+
+
+def named(files, name):
+    files.land.write(name, np.full((9, 10), 6 / 1.15), plot_m=480)
+    return dict(wind_m_s=name, wind_from_deg="W")
+
+
+@pytest.mark.parametrize("name", ["speed_20240801_18.tif", "pine_08-01-2024_1800_vel.tif", "1Aug2024.tif", "t18z.tif"])
+def test_a_time_that_is_only_in_a_rasters_name_is_refused(tmp_path, name):
+    files = Files(tmp_path)
+    as_news, in_scenario = files.on_both_routes(named(files, name))
+    assert "has a time only in its name" in as_news and "first_band_s" in as_news
+    assert "has a time only in its name" in in_scenario and f'ignore_labels = ["{name}"]' in in_scenario
+
+
+@pytest.mark.parametrize("key", ["first_band_s", "from_s"])
+def test_new_weather_with_a_time_in_its_name_is_read_once_it_is_timed(tmp_path, key):
+    files = Files(tmp_path)
+    assert is_the_west_winds(files, next(files.on_both_routes(named(files, "speed_20240801_12.tif") | {key: 0})))
+
+
+@pytest.mark.parametrize("name, ignored", [("speed_20240801.tif",) * 2, ("marshall_10_v2_f100.tif", "other")])
+def test_a_name_that_is_ignored_or_has_no_time_is_passed_over(tmp_path, name, ignored):
+    files = Files(tmp_path)
+    for got in files.on_both_routes(named(files, name) | dict(ignore_labels=[ignored])):
+        assert is_the_west_winds(files, got)

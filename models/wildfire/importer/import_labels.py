@@ -90,14 +90,25 @@ PRESSURE_IN_WORDS = r"(?<![\w.])\d+ ?(hpa|mb|mbar|millibars?)\b"
 
 # A date, a time of day, or a lead such as f06 or +6 h.
 MONTHS = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+DATE_IN_DIGITS = (
+    r"(?<!\d)(19|20)\d\d[-/._ ]?(0[1-9]|1[0-2])[-/._ ]?(0[1-9]|[12]\d|3[01])"
+    r"|(?<!\d)((19|20)\d\d[-/.]\d\d?[-/.]\d|\d\d?[-/._]\d\d?[-/._](19|20)\d\d|\d\d?/\d\d?/\d\d)"
+)
 TIME_IN_WORDS = "|".join(
     [
-        r"(?<!\d)(19|20)\d\d[-/._ ]?(0[1-9]|1[0-2])[-/._ ]?(0[1-9]|[12]\d|3[01])",
-        r"(?<!\d)((19|20)\d\d[-/.]\d\d?[-/.]\d|\d\d?[-/._]\d\d?[-/._](19|20)\d\d|\d\d?/\d\d?/\d\d)",
+        DATE_IN_DIGITS,
         rf"\d[-_ ]?{MONTHS}|(?<![a-z]){MONTHS}[-_. ]*\d",
         r"\d:\d\d|\d[_ ]?([ap]m|z|utc|[pmce][sd]t)(?![a-z])",
         r"(?<![a-z])t ?\+ ?\d",
         r"\+ ?\d+ ?h|(?<![a-z])(f|fh|fhr|lead|step)[_ =]?0*[1-9]|[1-9]\d*[-_ ]?h(our|r)?s?[_ ](forecast|fcst|lead)",
+    ]
+)
+# A file's name has words of its owner's, so it takes a whole date, or an hour as in t12z or 1400utc.
+TIME_IN_NAME = "|".join(
+    [
+        DATE_IN_DIGITS,
+        rf"(\d[-_ ]?{MONTHS}|(?<![a-z]){MONTHS}[-_. ]*\d\d?)[-_., ]*(19|20)\d\d",
+        r"(?<!\d)([01]\d|2[0-3])([0-5]\d)?[_ ]?(z|utc)(?![a-z\d])",
     ]
 )
 WHOLE_TIME = (

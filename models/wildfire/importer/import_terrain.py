@@ -200,10 +200,16 @@ def were_made_as_from_metres(given_deg: Array, measured_deg: Array) -> bool:
     return import_values.steepness_ratio(given_deg, as_metres_deg) > 0.85
 
 
+def are_whole_metres_in_feet(elevations: Array) -> bool:
+    """Rounded or cut off to whole feet, or neither. Only a third of all whole numbers are."""
+    rests_m = (np.unique(elevations[~np.isnan(elevations)]).astype("f8") * METRES["ft"] + 0.5) % 1
+    return len(rests_m) >= 20 and np.ptp(rests_m) < METRES["ft"] + 0.01
+
+
 def is_of_landfire(layers: dict[str, Layer], values: Array, elevation: Array, fuel: Array) -> bool:
     """By the name of its slopes, or the classes of its trees. Slopes with fractions are a user's own, and so are
-    elevations that no land under LANDFIRE has in metres."""
-    if np.nanmax(elevation[fuel], initial=0) > HIGHEST_FUEL_OF_LANDFIRE_M:
+    elevations that no land under LANDFIRE has in metres, or that have been converted from its whole metres."""
+    if np.nanmax(elevation[fuel], initial=0) > HIGHEST_FUEL_OF_LANDFIRE_M or are_whole_metres_in_feet(elevation[fuel]):
         return False
     if "slope" in layers and LANDFIRES_SLOPES.search(layers["slope"].name):
         return True

@@ -3,13 +3,14 @@
 import itertools
 import json
 import math
+import os
 import re
 from contextlib import suppress
 from datetime import datetime, timedelta
 
 from import_coordinates import Coordinate, bounds_of, coordinates_of
 from import_grib import period_s_of
-from import_labels import GRIB_TEMPLATES, PERIOD, TAGS_OF_TIMES, TIME_IN_WORDS, WHOLE_TIME
+from import_labels import GRIB_TEMPLATES, PERIOD, TAGS_OF_TIMES, TIME_IN_NAME, TIME_IN_WORDS, WHOLE_TIME
 from import_layers import Layer
 from import_messages import Options
 
@@ -148,6 +149,25 @@ def check_times(bands: list[Layer], options: Options) -> None:
             refuse(layer, text, cause, "in the weather's table")
     with suppress(ValueError, OverflowError):  # dates_of() refuses those.
         check_leads(bands)
+    if not is_vouched_for and not any(dates_of(bands)):
+        check_name(bands[0], options)
+
+
+def check_name(layer: Layer, options: Options) -> None:
+    """Of a raster whose bands have no time. One in its name may be when it holds, was issued or was saved."""
+    name, ignored = os.path.basename(layer.path), options.get("ignore_labels", "").splitlines()
+    is_timed = name in ignored or "news.first_band_s" in options or "news.from_s" in options
+    if is_timed or not re.search(TIME_IN_NAME, name.lower()):
+        return
+    listed = f"set ignore_labels = {json.dumps([*ignored, name], ensure_ascii=False)} in the weather's table"
+    layer.refuse(
+        "has a time only in its name, which is not read; "
+        + (
+            "give first_band_s in a .toml, as the seconds from the run's start to its first band"
+            if "news.now_s" in options
+            else f"if its first band holds from the run's start, {listed}"
+        )
+    )
 
 
 def check_leads(bands: list[Layer]) -> None:

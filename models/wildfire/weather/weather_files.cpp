@@ -90,6 +90,8 @@ std::string of_rasters(std::vector<std::string> arguments, const News& news) {
     if (const auto value = news.table.find(key))
       arguments.push_back("news." + key + "=" + as_json(value->number(-1e9, 1e9)));
   }
+  if (news.table.find("from") || news.table.find("from_s"))
+    arguments.push_back("news.from_s=" + as_json(first_needed_s(news.table, news.calendar())));
   if (const auto crs = news.table.find("crs")) arguments.push_back("crs=" + crs->text());
   if (const std::string height = news.wind_height(); !height.empty()) arguments.push_back("wind_height=" + height);
   const std::string keys = GriddedNews::live_moistures_in(news.table) + news.from();
