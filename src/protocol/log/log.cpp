@@ -231,6 +231,10 @@ void RunState::record(const TickRecord& record) {
 void RunState::take_over(const Build& build) {
   metadata_.builds.push_back(build);
   if (build.forced_at == LogIndex{}) return;
+  if (build.basis == Build::Basis::forced && metadata_.is_amended()) {
+    Tick& first_changed = metadata_.origin.value().superseded.back().first_changed_tick;
+    first_changed = std::min(first_changed, build.first_tick);
+  }
   for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
     if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
