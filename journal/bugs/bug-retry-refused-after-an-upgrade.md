@@ -16,8 +16,13 @@ and the leader answers as for any retry. Another body is condensed and compared 
 
 **Inputs without a hash.** The stores' copy of the inputs left the hash out, so a rescue from the stores alone brought the bug back. They now keep it, at 8 bytes for each such input.
 
-Inputs that d4218dbd logged, or that were rescued from the stores of 3dd28d8b, still have none. Their retries are condensed without the newer rules, and are acknowledged if the result is the same.
+The stores of 3dd28d8b have none, so a rescue or an amendment now takes the hashes from etcd, if that can still be started.
+
+Inputs that d4218dbd logged, or that were rescued from such stores with no etcd, still have none. Their retries are condensed without the newer rules, and are acknowledged if the result is the same.
 Otherwise the body is gone, and nothing can tell a retry from another input. The answer used to be that the input was invalid, or that the key belonged to another.
 It is now a 409 that names the tick of the key's input, and says that a retry has been applied. Answering 200 would be the silent loss above.
+
+**Why nothing can do better.** Take a body A that the old build condensed to the logged input, and a body B that it would have condensed to another. This build refuses both, or condenses both to something else.
+The log is the same whichever is sent now. A must get 200 and B must not, and only the old build's condenser tells them apart. That is a part of the old model, which a forced upgrade has replaced.
 
 **Test.** `test_the_retry_of_a_large_input_keeps_its_answer`, with a build that is patched to refuse the body: on the same run, a branch and a rescue, with the hash and without.

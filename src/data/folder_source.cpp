@@ -70,13 +70,21 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
 }
 
-/// The stores had no refusals and no pause before storage version 15. `dir` may be the folder of an `up`, or anything.
+void add_body_hashes(std::span<const protocol::Input> logged, std::span<protocol::Input> stored) {
+  for (std::size_t n = 0; n < std::min(logged.size(), stored.size()); ++n) {
+    if (!stored[n].body_hash && stored[n].key == logged[n].key) stored[n].body_hash = logged[n].body_hash;
+  }
+}
+
+/// The stores had no refusals, no pause and no hashes of bodies before storage version 15. `dir` may be the folder of
+/// an `up`, or anything.
 void add_what_only_etcd_has(const Path& dir, scenario::Models models, FolderSource::Catalogue& catalogue) try {
   const RunStorage storage(dir, models);
   const LogInspection inspection = inspect_sound_log(storage.etcd(), storage.folders());
   if (inspection.run != catalogue.run.run) throw UserError("that etcd is another run's");
   catalogue.run.refused_inputs = inspection.log.value().metadata().refused_inputs;
   catalogue.run.is_paused = is_paused(inspection.log.value().metadata());
+  add_body_hashes(excerpt_of(inspection.log.value(), {}).inputs, catalogue.run.inputs);
 } catch (const std::exception&) {
   catalogue.gaps.other.push_back(
       fmt::format("build {} kept the refused keys and the pause in etcd alone; if that can still be started, "
@@ -154,6 +162,7 @@ void FolderSource::add_from_log(const protocol::Excerpt& run) {
   protocol::Excerpt& known = catalogue_.run;
   if (run.run != known.run) throw std::runtime_error("the stores' folders are of another run than the log");
   if (run.inputs.size() > known.inputs.size()) known.inputs = run.inputs;
+  add_body_hashes(run.inputs, known.inputs);
   if (run.refused_inputs.size() > known.refused_inputs.size()) known.refused_inputs = run.refused_inputs;
   known.highest_tick = std::max(known.highest_tick, run.highest_tick);
 }

@@ -124,6 +124,14 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
     assert_sound("--dir", run)
 
 
+@frozen("wildfire_new_weather-up-stopped", formats="14")
+def test_a_rescue_from_stores_that_kept_no_hashes_of_bodies_asks_etcd(tmp_path, archive):
+    thaw(archive, tmp_path)
+    for source in "--dir", "--stores":
+        assert tickgrid("snapshot", source, tmp_path / "run", "--out", tmp_path / source).returncode == 0
+    assert (tmp_path / "--stores/manifest").read_bytes() == (tmp_path / "--dir/manifest").read_bytes()
+
+
 @frozen("wildfire_amended-up-stopped", formats="14")
 def test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so(tmp_path, archive):
     thaw(archive, tmp_path)
