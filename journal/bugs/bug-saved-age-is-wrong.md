@@ -10,4 +10,5 @@
 
 **Cost.** Two more members in a gateway's heartbeat.
 
-**What is left.** If every gateway and the leader restart together, nobody remembers, and the age counts from then. The log has no dates.
+**When the leader and every gateway restarted together**, nobody remembered (K143). Now the stores do as the gateways do, from two more ticks in a `Witness`. The test is `SavedAge.OutlivesTheLeaderAndEveryGateway`.
+A date in the log would have made the age depend on the machines' clocks. After a start of the whole cluster no tick after the saved one is left, and the age rightly begins again.

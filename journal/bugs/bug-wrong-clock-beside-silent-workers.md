@@ -12,4 +12,5 @@
 
 **Cost.** While most of the cluster file's machines have no worker, a true correction of the clocks is not followed, nor is a sleep of the leader's machine made up.
 
-**What is left.** Only workers tell their time, so a leader that has heard none on another machine has only its own clock (`test_lone_clock.py`). The stores could tell theirs too, which changes their heartbeat.
+**Machines without workers.** Only workers told their time, so a leader that had heard none on another machine had only its own clock (K82). Stores now tell theirs too, at 10 bytes in a heartbeat.
+No tick is sealed before a quorum of them is heard. The tests are `WallClock.CountsMachinesThatHaveOnlyAStore` and `test_machines_without_workers_outvote_a_wrong_clock`.

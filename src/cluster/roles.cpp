@@ -255,6 +255,7 @@ int run(const StoreArguments& store, scenario::Models models) {
       .files = host.files(),
       .ending_question = question_left_to_role(hosting)};
   options.is_copy = os::is_copy(store.data / protocol::kWitnessFile);
+  options.wall_time = os::WallTime();
   if (store.is_supervised) use_supervisors_memory(options);
   bool is_dismissed = false;
   options.on_dismissal = [&] { is_dismissed = true; };

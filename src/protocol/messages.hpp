@@ -616,6 +616,10 @@ struct StoreHeartbeat {
   u64 taken_bytes = 0;
   /// As in its last DiskResult.
   u64 free_bytes = std::numeric_limits<u64>::max();
+  std::optional<Duration> wall_time;  ///< as in a WorkerHeartbeat
+  /// As in a GatewayHeartbeat, since the gateways may restart together with the leader.
+  Tick saved_tick = kNoTick;
+  Duration saved_age{};
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -660,6 +664,9 @@ struct Witness {
   bool is_current = false;
   /// Of the log up to `position`. The store syncs these first.
   Essentials essentials;
+  /// The tick that clients are told is saved, and the highest that has a record.
+  Tick saved_tick = kNoTick;
+  Tick recorded_tick = kNoTick;
 };
 
 /// To the sender of a Witness, for a piece of its essentials. There is no answer if it no longer has that.

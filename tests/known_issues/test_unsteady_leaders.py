@@ -29,16 +29,3 @@ def test_ticks_go_on_if_a_member_is_lost_just_after_another_has_started(start, t
     with frozen([leader["pid"]]):
         beyond = cluster.await_tick(0)["runnable_tick"]
         assert within(4, lambda: cluster.gateway.status()["tick"] > beyond)
-
-
-@known("assert age_s >= 6", "K143: the log has no dates, and nobody else remembers")
-def test_the_saved_ticks_age_outlives_the_leader_and_the_gateway(start, tmp_path):
-    cluster = start(disc(tmp_path, (0, 20)), 1, checkpoint_every=3600)
-    cluster.await_tick(0)
-    cluster.gateway.post("/v1/save")
-    cluster.await_status("an old saved tick", lambda now: (now["saved_age_s"] or 0) > 7)
-    old = {one["pid"] for role in ("coordinator", "gateway") for one in cluster.processes(role)}
-    send_signal(old, signal.SIGKILL)
-    eventually("new processes", lambda: not old & {one["pid"] for one in cluster.processes()})
-    age_s = cluster.await_status("a leader", lambda now: now["state"] == "running")["saved_age_s"] or 0
-    assert age_s >= 6

@@ -59,6 +59,7 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
+                   publisher_.hear(now, heartbeat);
                    trust_.cross_check(heartbeat);
                    trust_.weigh_strangers();
                    if (trust_.is_in_doubt() || loss_guard_.keeps_waiting(now, heartbeat)) return;

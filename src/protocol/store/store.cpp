@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/publication_times.hpp"
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/store/aggregator.hpp"
 #include "protocol/store/essentials_copy.hpp"
@@ -28,6 +29,7 @@ class Store final : public StateMachine {
         essentials_(options_.self.id, disk_, effects_, options_.files) {}
 
   void handle(Instant now, Event event) override {
+    now_ = now;
     std::visit(Overloaded{[&](Received& received) { receive(now, received.from, std::move(received.message)); },
                           [&](const LinkBroken& broken) {
                             uplink_.handle(broken);
@@ -40,6 +42,7 @@ class Store final : public StateMachine {
   }
 
   Instant advance(Instant now) override {
+    now_ = now;
     if (now >= read_at_) read_witness();
     if (now >= heartbeat_at_) {
       heartbeat_at_ = now + kHeartbeatInterval;
@@ -146,7 +149,10 @@ class Store final : public StateMachine {
             .is_copy = options_.is_copy && !is_current(),
             .unassigned = repairer_.unassigned(),
             .taken_bytes = taken_bytes_,
-            .free_bytes = chunks_.has_queue() ? DiskResult{}.free_bytes : disk_.free_bytes()};
+            .free_bytes = chunks_.has_queue() ? DiskResult{}.free_bytes : disk_.free_bytes(),
+            .wall_time = options_.wall_time ? std::optional(options_.wall_time(now_)) : std::nullopt,
+            .saved_tick = saved_tick_,
+            .saved_age = times_.age_after(now_, saved_tick_)};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }
@@ -202,6 +208,9 @@ class Store final : public StateMachine {
     if (witness.store != options_.incarnation || (own != RunId{} && own != witness.provenance.run)) return;
     checked_by_ = witness.provenance.run;
     essentials_.hear(now, from, witness);
+    saved_tick_ = witness.saved_tick;
+    times_.note(witness.recorded_tick, now);
+    times_.forget_through(saved_tick_);
     if (witness.is_current && !current_from_) {
       current_from_ = witness.position.index;
       // Any of them may have to take over.
@@ -252,6 +261,10 @@ class Store final : public StateMachine {
   store::EssentialsCopy essentials_;
   store::Aggregator aggregator_{options_.coordinators, effects_};
   Uplink uplink_{options_.coordinators};
+  /// That of the event or the advance() under way.
+  Instant now_;
+  Tick saved_tick_ = kNoTick;
+  PublicationTimes times_;
   u64 heartbeats_ = 0;
   u64 taken_bytes_ = 0;
   Instant heartbeat_at_ = Instant::min();

@@ -23,6 +23,8 @@ struct StoreOptions {
   std::function<std::optional<AskEnding>()> ending_question;
   /// Its folder was copied, as from a backup, since it last witnessed anything.
   bool is_copy = false;
+  /// As in WorkerOptions.
+  std::function<Duration(Instant)> wall_time;
 };
 
 std::unique_ptr<StateMachine> make_store(StoreOptions options);

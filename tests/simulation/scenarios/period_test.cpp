@@ -319,6 +319,27 @@ TEST(FollowingTheClock, ANewLeaderKnowsOfACorrectionThatItSawAsAStandby) {
   EXPECT_TRUE(run.reaches(run.tick() + 1, kPeriod + 100ms));
 }
 
+TEST(SavedAge, OutlivesTheLeaderAndEveryGateway) {
+  Plan plan = plan_with(100ms);
+  plan.run.checkpoint_every = {};
+  PacedRun run(plan);
+  const Tick saved = run.ask(Intent::pause);
+  run.pass(10s);
+  run.ask(Intent::run);
+  ASSERT_TRUE(run.reaches(saved + 1, 2s));
+  const Duration since = run.now();
+  run.pass(20s);
+  // A leader that has only just started orders a checkpoint.
+  run.world().network.should_drop = [](const Endpoint&, const Send& send) {
+    return std::holds_alternative<PartStored>(send.message);
+  };
+  run.restart({Role::coordinator, Role::gateway});
+  run.pass(5s);
+  ASSERT_EQ(run.saved_tick(), saved);
+  const Status shown = run.cluster().posts_of(Role::gateway).front()->gateway->overview().status;
+  EXPECT_NEAR(shown.saved_age_s, in_ms(run.now() - since) / 1000 - 1, 1.1);
+}
+
 TEST(SavedAge, CountsFromTheFirstUnsavedTickWhoeverLeads) {
   Plan plan = plan_with(100ms);
   plan.run.checkpoint_every = {};

@@ -35,6 +35,22 @@ TEST(WallClock, WaitsForTheSlowerOfTwo) {
   EXPECT_EQ(tick_by(100s, {2h}), 100);
 }
 
+TEST(WallClock, CountsMachinesThatHaveOnlyAStore) {
+  const Instant now{1h};
+  CoordinatorOptions options;
+  options.machine = "leader";
+  options.period = 1s;
+  options.first_due = 0s;
+  options.wall_time = [](Instant) { return 2h; };
+  FailureDetector detector;
+  detector.pass_time(now);
+  for (const u32 id : {0U, 1U})
+    detector.hear(StoreHeartbeat{.location = {.id = StoreId{id}, .machine = std::to_string(id)}, .wall_time = 100s});
+  WallClock clock;
+  clock.read(now, options, detector);
+  EXPECT_EQ(clock.tick(), 100);
+}
+
 /// The leader's machine is two hours fast.
 class SilentMachines : public testing::Test {
  protected:

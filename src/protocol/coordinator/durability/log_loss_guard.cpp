@@ -357,7 +357,8 @@ void LogLossGuard::call_witness(const StoreHeartbeat& heartbeat, bool urgent) co
       newcomer != newcomers_.end() && newcomer->second.incarnation == heartbeat.incarnation && newcomer->second.is_told;
   context_.downlink.send(heartbeat.location.address,
                          Witness{log.state().position(), urgent, log.provenance(), heartbeat.incarnation, is_current,
-                                 essentials_.for_store(heartbeat)});
+                                 essentials_.for_store(heartbeat), context_.metadata().witnessed.saved_tick,
+                                 context_.metadata().highest_recorded});
 }
 
 Witnessed LogLossGuard::witnessed() const {

@@ -68,6 +68,7 @@ class Publisher {
   void hear(Instant now, const GatewayHeartbeat& gateway) {
     times_.note_age(now, gateway.saved_tick, gateway.saved_age);
   }
+  void hear(Instant now, const StoreHeartbeat& store) { times_.note_age(now, store.saved_tick, store.saved_age); }
 
   /// When ticks are due. A new leader learns this from the workers, and so does one whose machine has stood still.
   const TickClock& clock() const { return clock_; }

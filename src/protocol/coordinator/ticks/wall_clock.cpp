@@ -14,12 +14,14 @@ void WallClock::read(Instant now, const CoordinatorOptions& options, const Failu
   if (!options.first_due) return;
   const Duration own = options.wall_time(now);
   std::map<std::string_view, Duration> by_machine{{options.machine, own}};
-  for (const auto& [id, heard] : detector.workers()) {
-    if (!heard.heartbeat.wall_time) continue;
+  const auto hear = [&](std::string_view machine, const auto& heard) {
+    if (!heard.heartbeat.wall_time) return;
     const Duration time = *heard.heartbeat.wall_time + (now - heard.heartbeat_at);
-    Duration& known = by_machine.try_emplace(heard.heartbeat.member.machine, time).first->second;
+    Duration& known = by_machine.try_emplace(machine, time).first->second;
     known = std::min(known, time);
-  }
+  };
+  for (const auto& [id, heard] : detector.workers()) hear(heard.heartbeat.member.machine, heard);
+  for (const auto& [id, heard] : detector.stores()) hear(heard.heartbeat.location.machine, heard);
   const auto has_gone = [&](const auto& machine) {
     return !by_machine.contains(machine.first) && std::ranges::count(options.machines, machine.first) == 0;
   };

@@ -6,8 +6,8 @@
 namespace tickgrid::protocol {
 
 /// The date and time that a run follows. A tick that has come early cannot be taken back, so it is not this machine's
-/// word, but the latest time that most machines have reached. A machine whose workers fall silent is taken to keep its
-/// time. If it is not in the cluster file, it counts only until another is heard.
+/// word, but the latest time that most machines have reached. A machine whose workers and store fall silent is taken
+/// to keep its time. If it is not in the cluster file, it counts only until another is heard.
 class WallClock {
  public:
   void read(Instant now, const CoordinatorOptions& options, const FailureDetector& detector);
