@@ -218,3 +218,5 @@ source's path, inode, size, modification time and status change time. The paths 
 In storage version 15, an entry may have a `Withdrawal`: `[first_tick]`. It adds a `Build` with the basis 3, whose `forced_at` is that entry.
 
 A gateway's `published.synced` holds marks of 32 bytes: the tick, its fingerprint, the run and a hash of its inputs and builds. The hash of them all (8) follows.
+
+In storage version 15, an entry may have a `FollowsClock`: `[true]`, or `[]` once a launch no longer does. An image, a `History` and an `Excerpt` may end with the same fact.

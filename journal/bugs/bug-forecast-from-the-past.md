@@ -12,4 +12,10 @@ A gateway gives it as `present_tick`. `ensemble` refuses an amendment's snapshot
 
 **Cost.** A forecast repeats the catching up, in its own process. After a crash it may start a few ticks later than any that was shown.
 
-**What is left.** A folder or a snapshot does not say that its run followed the clock. Its forecast counts from where the run ended, as its dates show.
+**A run that is down.** A folder or a snapshot did not say that its run followed the clock, so its forecast counted from where the run had ended (K83).
+The log now has a `FollowsClock`, and the stores' history and each excerpt repeat it. A folder's present is then the tick that is due by the forecaster's clock.
+
+A snapshot cannot move on with the clock, or the parts of one ensemble would begin at different ticks, and would not merge. So one that is over ten minutes behind is refused, unless `--tick` says that its own tick is meant.
+One that was taken with `--tick` has gone back on purpose, and is never refused. The tests are `test_a_forecast_counts_from_now_though_the_run_is_down` and `test_a_forecast_counts_from_a_recent_snapshot_*`.
+
+**Cost of that.** Such a run's log and snapshots have storage version 15. A part that starts over ten minutes after its snapshot needs `--tick`.

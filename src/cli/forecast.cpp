@@ -28,10 +28,24 @@ namespace json = boost::json;
 constexpr double kHour_s = 3600;
 constexpr const char* kFactsFile = "forecast.json";
 
+/// A snapshot cannot move on with the clock, or the parts of an ensemble would begin at different ticks.
+void require_recent(data::SnapshotSource& snapshot, const Path& name) {
+  constexpr double kOldest_s = 600;
+  const protocol::Excerpt run = snapshot.excerpt(protocol::kAnyTick);
+  const Tick behind = data::tick_by_clock(snapshot.scenario(), run) - snapshot.present();
+  const double behind_s = double(behind) * snapshot.scenario().kernel->describe().tick_s.value_or(0);
+  if (behind <= 1 || behind_s <= kOldest_s) return;
+  throw UserError(fmt::format(
+      "{}: is {:.0f} minutes behind the clock that its run follows; forecast from the run or a newer snapshot{}",
+      name.string(), behind_s / 60,
+      run.checkpoint ? fmt::format(", or say --tick {} to count from then", run.checkpoint->tick) : ""));
+}
+
 std::unique_ptr<data::RunSource> source_of(const ForecastArguments& arguments, scenario::Models models) {
   if (arguments.start.from.empty()) return source_at(arguments.where, {}, models);
   auto snapshot = std::make_unique<data::SnapshotSource>(arguments.start.from, models);
   if (!arguments.start.accept_incomplete) snapshot->require_complete();
+  if (!arguments.tick) require_recent(*snapshot, arguments.start.from);
   return snapshot;
 }
 

@@ -57,6 +57,7 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.archives = std::move(history.archives);
     catalogue.run.builds = std::move(history.builds);
     catalogue.run.origin = history.origin;
+    catalogue.run.follows_clock = history.follows_clock;
     std::ranges::copy(history.kept, std::back_inserter(catalogue.checkpoints));
     catalogue.kept = std::move(history.kept);
   }
@@ -165,6 +166,10 @@ void FolderSource::add_from_log(const protocol::Excerpt& run) {
   add_body_hashes(run.inputs, known.inputs);
   if (run.refused_inputs.size() > known.refused_inputs.size()) known.refused_inputs = run.refused_inputs;
   known.highest_tick = std::max(known.highest_tick, run.highest_tick);
+}
+
+Tick FolderSource::present() {
+  return std::max({catalogue_.run.highest_tick, catalogue_.runnable_tick, tick_by_clock(scenario_, catalogue_.run)});
 }
 
 std::string FolderSource::open(std::string_view what, std::span<const protocol::ChunkRef> chunks) {

@@ -43,7 +43,7 @@ class FolderSource final : public RunSource {
   std::string records(Tick first, Tick last) override;
   std::vector<protocol::Manifest> kept_checkpoints() override { return catalogue_.kept; }
   Gaps gaps() const override { return catalogue_.gaps; }
-  Tick present() override { return std::max(catalogue_.run.highest_tick, catalogue_.runnable_tick); }
+  Tick present() override;
 
  private:
   /// Returns what to tell the operator if some have no sound copy.

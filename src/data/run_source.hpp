@@ -43,6 +43,9 @@ class RunSource {
   virtual Tick present() { return excerpt(protocol::kAnyTick).highest_tick; }
 };
 
+/// The last of the scenario's ticks that is due by this machine's clock, if the run follows the clock. Or kNoTick.
+Tick tick_by_clock(const Scenario& scenario, const protocol::Excerpt& run);
+
 /// Those of these ticks, from records in the order of their ticks.
 std::string_view select_records(std::string_view lines, Tick first, Tick last);
 

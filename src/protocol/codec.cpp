@@ -43,6 +43,10 @@ constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
 constexpr std::size_t kPlainSize<WitnessChange> = 0;
 template <>
+constexpr std::size_t kPlainSize<FollowsClock> = 0;
+template <>
+constexpr std::size_t kPlainSize<History> = 4;
+template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
 constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
@@ -80,6 +84,10 @@ template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
 template <>
 constexpr u32 kLaterVersion<WitnessChange> = 15;
+template <>
+constexpr u32 kLaterVersion<FollowsClock> = 15;
+template <>
+constexpr u32 kLaterVersion<History> = 15;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>

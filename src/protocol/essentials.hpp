@@ -22,6 +22,7 @@ struct History {
   std::vector<Build> builds;
   std::optional<Origin> origin;
   std::vector<Manifest> kept;
+  bool follows_clock = false;
 };
 
 /// Small enough to travel with the heartbeats, on links that are always up.

@@ -25,7 +25,8 @@ Excerpt excerpt_of(const RunState& log, std::optional<Manifest> checkpoint) {
           .highest_tick = metadata.highest_recorded,
           .refused_inputs = metadata.refused_inputs,
           .is_paused = is_paused(metadata),
-          .last_possible_tick = log.last_possible_tick()};
+          .last_possible_tick = log.last_possible_tick(),
+          .follows_clock = metadata.follows_clock.holds};
 }
 
 }  // namespace tickgrid::protocol

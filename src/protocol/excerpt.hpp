@@ -25,6 +25,8 @@ struct Excerpt {
   Tick last_possible_tick = kNoTick;
   /// Only in that of an amended run which has yet to begin.
   Past past = {};
+  /// Its ticks were due by the wall clock, so its present moves on while it is down.
+  bool follows_clock = false;
 };
 
 /// As in Excerpt.

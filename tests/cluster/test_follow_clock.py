@@ -8,10 +8,22 @@ import pytest
 from cluster import assert_complete, tickgrid
 from fires import CALM, write_scenario
 from harness import golden
-from snapshots import succeed, write_inputs
+from machines import machine_name
+from snapshots import index_of, succeed, write_inputs
+from test_libraries import compile_library
 
 BEHIND_S = 900
 FIRE = dict(landscape=dict(generate="valleys", side_m=3000), weather=CALM, ignitions=[dict(x=50, y=50, radius_m=60)])
+AN_HOUR_FAST = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += 3600;
+  return result;
+}
+"""
 
 
 def fire_from(folder, start_s):
@@ -59,6 +71,50 @@ def test_a_forecast_counts_from_now_though_the_run_is_behind(up, tmp_path):
     facts = json.loads((tmp_path / "out/forecast.json").read_text())
     assert now <= facts["first_tick"] <= time.time() - start_s + 1 and facts["tick"] == facts["first_tick"] + 35
     assert golden.reference(fire_from(tmp_path, start_s), "--ticks", facts["tick"] + 1)[-1].items() <= facts.items()
+
+
+def test_a_forecast_counts_from_now_though_the_run_is_down(up, tmp_path):
+    start_s = int(time.time()) - BEHIND_S
+    cluster = up(fire_from(tmp_path, start_s), 1, follow_clock=True, ticks=20)
+    cluster.finish()
+
+    def first_tick(*source):
+        succeed("forecast", *source, "--hours=0.01", "--out", tmp_path / "out")
+        return json.loads((tmp_path / "out/forecast.json").read_text())["first_tick"]
+
+    assert BEHIND_S <= first_tick("--dir", cluster.run_dir) <= time.time() - start_s + 1
+    for source in "--dir", "--stores":
+        snapshot = tmp_path / source.strip("-")
+        succeed("snapshot", source, cluster.run_dir, "--out", snapshot)
+        refusal = tickgrid("forecast", "--from", snapshot, "--hours=0.01", "--out", tmp_path / "out")
+        assert (
+            refusal.returncode == 2 and "minutes behind the clock" in refusal.stderr and "--tick 19" in refusal.stderr
+        )
+        assert first_tick("--from", snapshot, "--tick", 19) == 20
+    succeed("snapshot", "--dir", cluster.run_dir, "--tick", 10, "--out", tmp_path / "past")
+    assert first_tick("--from", tmp_path / "past") == 11
+
+
+def test_a_forecast_counts_from_a_recent_snapshot_so_that_its_parts_agree(up, tmp_path):
+    cluster = up(fire_from(tmp_path, int(time.time()) - 60), 1, follow_clock=True, ticks=20)
+    cluster.finish()
+    succeed("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "now")
+    succeed("forecast", "--from", tmp_path / "now", "--hours=0.01", "--out", tmp_path / "out")
+    assert (
+        json.loads((tmp_path / "out/forecast.json").read_text())["first_tick"] == index_of(tmp_path / "now")["tick"] + 1
+    )
+
+
+def test_machines_without_workers_outvote_a_wrong_clock(machines, tmp_path, monkeypatch):
+    start_s = int(time.time())
+    right = f"{machine_name(0)},{machine_name(2)}"
+    options = {"follow_clock": True, "coordinators": machine_name(1), "no_workers": right, "threads": 1}
+    cluster = machines(fire_from(tmp_path, start_s), 3, **options)
+    cluster.start(0, 2)
+    with monkeypatch.context() as wrong:
+        wrong.setenv("LD_PRELOAD", str(compile_library(tmp_path / "clock.so", AN_HOUR_FAST)))
+        cluster.start(1)
+    assert cluster.await_tick(0)["present_tick"] < time.time() - start_s + 60, "it follows the wrong clock"
 
 
 def test_it_waits_for_a_start_that_is_yet_to_come(up, tmp_path):

@@ -98,6 +98,7 @@ protocol::Excerpt as_stored(protocol::Excerpt excerpt, Tick tick, bool is_asked_
   const bool is_own = excerpt.builds.empty() || excerpt.builds.back().id == os::build_id();
   const Tick last = std::max(excerpt.last_possible_tick, excerpt.highest_tick);
   excerpt.last_possible_tick = is_own && !goes_back && last > tick ? last : kNoTick;
+  excerpt.follows_clock &= !goes_back;
   return excerpt;
 }
 

@@ -387,6 +387,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     entry.schedule.emplace_back(Seal{schedule.horizon(), publisher_.recorded()});
     return rebuilds_.propose(entry);
   }
+  if (const bool follows = context_.options.first_due.has_value(); follows != context_.metadata().follows_clock.holds)
+    entry.metadata.emplace_back(FollowsClock{follows});
   Seal seal{schedule.horizon(), publisher_.recorded()};
   const Tick limit = furthest_horizon();
   if (is_sound) {

@@ -211,6 +211,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](FollowsClock follows) { metadata_.follows_clock = follows; },
                  [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);

@@ -313,11 +313,16 @@ struct Expiry {
   std::vector<LogIndex> dropped;
 };
 
+/// Whether the ticks are due by the wall clock, as the latest launch has it.
+struct FollowsClock {
+  bool holds = false;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using MetadataChange =
-    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
-                 SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry, WitnessChange, Withdrawal>;
+using MetadataChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
+                                    Commanded, Alarm, SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput,
+                                    FailedAttempts, SlowMachines, Repartition, OverflowedTick, ManifestPart, Founding,
+                                    Retention, Expiry, WitnessChange, Withdrawal, FollowsClock>;
 
 struct Entry {
   LogIndex index{};
@@ -399,6 +404,7 @@ struct RunMetadata {
   /// The lasting stores that are retired, but have neither left nor been forgotten.
   std::vector<StoreLocation> absent_stores;
   WitnessChange witness_change;
+  FollowsClock follows_clock;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;

@@ -45,9 +45,12 @@ void EssentialsSource::follow_log() {
     newest_.lineage = extend(0, encode(*lineage_));
   }
   const std::tuple version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
-                           metadata.kept.size(), metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
-  if (std::exchange(history_version_, version) != version)
-    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
+                           metadata.kept.size(), metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order,
+                           metadata.follows_clock.holds);
+  if (std::exchange(history_version_, version) != version) {
+    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept,
+                                               metadata.follows_clock.holds}));
+  }
   follow_manifests();
   // The run's own build could not read a witness that has the rest.
   if (context_.awaits_upgrade()) return;

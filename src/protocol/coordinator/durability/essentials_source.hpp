@@ -40,7 +40,7 @@ class EssentialsSource {
   std::size_t inputs_ = 0;
   bool omits_hashes_ = false;
   std::optional<Lineage> lineage_;
-  std::optional<std::tuple<std::size_t, std::size_t, LogIndex>> history_version_;
+  std::optional<std::tuple<std::size_t, std::size_t, LogIndex, bool>> history_version_;
   std::map<LogIndex, u64> manifests_;
   std::size_t refusals_ = 0;
   Tick first_record_ = 0;
