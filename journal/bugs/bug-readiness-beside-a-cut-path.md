@@ -1,9 +1,17 @@
-# A gateway that is cut from one worker is not ready, though it answers some windows (open)
+# A gateway that was cut from one worker was not ready, though it answered some windows
 
-**How it shows.** `/readyz` gets 503, while a window that lies with other workers gets 200. For the first 5 s of the cut it is the other way round. Found by the outside audit.
-`test_a_gateway_that_is_cut_from_one_worker_answers_every_window` in `tests/known_issues/test_stories.py` shows it.
+**Found by** the outside audit. It was K85.
 
-**Cause.** Such a gateway answers some windows and not others, so neither answer is true of all. 503 is the useful one: a load balancer then turns to a gateway that answers all.
+**How it showed.** `/readyz` got 503, while a window that lay with other workers got 200. For the first 5 s of the cut it was the other way round.
 
-**What a fix needs.** Queries and their answers must be relayed by another worker, as frames are. An answer may have hundreds of megabytes, for which a relay has no room,
-and a link that is only full must not be taken for a cut one, or it would carry each answer twice. To relay only small windows would make `/readyz` say 200 while large ones fail. It has not been built.
+**Cause.** Such a gateway answered some windows and not others, so neither answer was true of all.
+
+**Fix.** It now answers them all. If nothing has come from an owner for a second after a query's tick is published, the gateway asks it through a store as well, until it is heard directly.
+If that store brings nothing for a second, the next is tried. The owner takes the store for a gateway, and so needed no change.
+
+A worker was the obvious relay, but an answer may have hundreds of megabytes, for which it has no room. A store takes chunks of that size anyway.
+A link that is only full keeps bringing bytes, so it is not taken for a cut one, and carries no answer twice.
+
+**Cost.** One more message. The first window after a cut takes over a second. An owner that was only frozen may send an answer twice, and a store may hold 64 MiB of answers, and one more.
+
+**Tests.** Transcripts 685 and 686.

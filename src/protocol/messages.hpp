@@ -1110,6 +1110,12 @@ struct QueryPart {
   Bytes rows;  ///< with `failed`: the text of what the model threw
 };
 
+/// From a gateway that cannot reach an owner, to a store, which asks in its place and passes the answer back.
+struct RelayedQuery {
+  Address owner;
+  Query query;
+};
+
 // ---- Supervisors ----
 
 /// To every coordinator, from a role whose supervisor must learn of the end even if no gateway can tell it.
@@ -1127,7 +1133,7 @@ using MessageVariant =
                  ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
                  AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
                  BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel,
-                 PathProbe>;
+                 PathProbe, RelayedQuery>;
 
 /// Its copy, move and destructor are out of line, since each is code for every alternative, which took half of the time
 /// to compile a file that sends one message.

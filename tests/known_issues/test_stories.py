@@ -38,15 +38,6 @@ run for 5s
 expect no Tick
 """
 
-GATEWAY_CUT_FROM_A_WORKER = """
-start scenarios/one-fire.toml
-run until Tick tick=10
-drop gateway0 -> worker0 *
-query 0 0 2000 2000
-run for 10s
-expect gateway0 -> client Cells
-"""
-
 TAKEOVER_DURING_AN_ARCHIVE = """
 start scenarios/one-fire.toml workers=1 coordinators=2 archive-every=20
 drop coordinator0 -> store1 ChunkPart, coordinator0 -> store2 ChunkPart
@@ -80,8 +71,3 @@ def test_a_new_leader_knows_that_the_cluster_was_leaving(tmp_path):
 @known("disk Remove archive: 0 lines", "K120: no archive is deleted, since etcd may have lost its entry", strict=True)
 def test_an_archive_that_was_never_listed_is_removed(tmp_path):
     assert_story_holds(tmp_path, TAKEOVER_DURING_AN_ARCHIVE)
-
-
-@known("client Cells: 0 lines", "no query is relayed, so /readyz is 503 while other windows are answered", strict=True)
-def test_a_gateway_that_is_cut_from_one_worker_answers_every_window(tmp_path):
-    assert_story_holds(tmp_path, GATEWAY_CUT_FROM_A_WORKER)

@@ -34,7 +34,7 @@ bool has_every_figure(const Overview& run) {
 Gateway::Gateway(const Schema& schema, GatewayOptions options)
     : options_(std::move(options)),
       status_{.reason = {HaltReason::Kind::no_leader, "waiting for a leader"}},
-      queries_(grid::row_bytes(schema), first_number(options_.incarnation)),
+      queries_(grid::row_bytes(schema), first_number(options_.incarnation), options_.machine),
       commands_(first_number(options_.incarnation)),
       archives_(options_.machine) {}
 
@@ -50,7 +50,10 @@ void Gateway::handle(Instant now, Event event) {
                      assembler_.add(std::move(report));
                      publish_due_ticks(now);
                    },
-                   [&](QueryPart& part) { queries_.handle(now, part, answers_); },
+                   [&](QueryPart& part) {
+                     queries_.hear(now, received->from);
+                     queries_.handle(now, part, answers_);
+                   },
                    [&](CannotLead& obstacle) { obstacle_.emplace(std::move(obstacle), now); },
                    [&](CommandReply& reply) { commands_.handle(reply, term_, answers_); },
                    [&](ChunkPart& part) { tell_fetchers(now, part); },
@@ -66,6 +69,8 @@ void Gateway::handle(Instant now, Event event) {
       const auto why = fmt::format("this gateway cannot use the coordinator at {}: {}", broken->peer, broken->refusal);
       obstacle_.emplace(CannotLead{why}, now);
     }
+  } else if (const auto* receiving = std::get_if<LinkReceiving>(&event)) {
+    queries_.hear(now, receiving->peer);
   } else if (std::holds_alternative<Terminate>(event)) {
     effects_.exit = true;
   }

@@ -56,7 +56,8 @@ std::vector<const Member*> replicas_to_ask(const ReplicaSet& shard, const Query&
   return replicas;
 }
 
-void send_to(const Query& query, ShardId owner, AskedReplicas& asked, const RunView& run, Effects& effects) {
+void send_to(const Query& query, ShardId owner, AskedReplicas& asked, const RunView& run, const Detours& detours,
+             Effects& effects) {
   const Schedule& schedule = run.state.schedule();
   // Once the tick's table has been dropped from the schedule, the owners can only answer that the query is late.
   if (query.tick + 1 >= schedule.layouts().front().first_tick) {
@@ -65,7 +66,7 @@ void send_to(const Query& query, ShardId owner, AskedReplicas& asked, const RunV
     for (const Member* replica : replicas_to_ask(shard, query, is_repeat, run))
       asked[replica->address] = replica->incarnation;
   }
-  for (const auto& [address, incarnation] : asked) effects.send(address, Lane::control, query);
+  for (const auto& [address, incarnation] : asked) detours.send(address, query, effects);
 }
 
 bool still_step(const AskedReplicas& asked, ShardId owner, const Schedule& schedule) {
@@ -210,7 +211,13 @@ bool Queries::bind(Instant now, const Waiter& waiter, Tick tick, const RunView& 
 }
 
 void Queries::send(Instant now, Flight& flight, const RunView& run, Effects& effects) {
-  for (auto& [owner, asked] : flight.awaited) send_to(flight.query, owner, asked, run, effects);
+  const bool is_overdue = flight.published && now - *flight.published >= kDetourAfter;
+  for (auto& [owner, asked] : flight.awaited) {
+    for (const auto& [address, incarnation] : asked) {
+      if (is_overdue) detours_.note_overdue(now, address, run.state);
+    }
+    send_to(flight.query, owner, asked, run, detours_, effects);
+  }
   flight.next_send = now + flight.send_every;
   flight.send_every = std::min(2 * flight.send_every, kLongestQueryResend);
   next_send_ = std::min(next_send_, flight.next_send);
@@ -334,7 +341,7 @@ Instant Queries::advance(Instant now, const RunView& run, Effects& effects, Answ
   if (now >= next_expiry_) expire(now, run, answers);
   bind_all(now, run, effects, answers);
   if (now >= next_send_) send_due(now, run, effects);
-  const Instant next_probe = silent_.probe(now, run.state.schedule(), effects);
+  const Instant next_probe = silent_.probe(now, run.state, detours_, effects);
   if (!landed_.empty()) return now;
   return waiting_ == 0 ? next_probe : std::min({next_send_, next_expiry_, next_probe});
 }
@@ -403,6 +410,7 @@ void Queries::release(Instant now, Answers& answers) {
 
 void Queries::expire(Instant now, const RunView& run, Answers& answers) {
   next_expiry_ = now + kExpireQueriesEvery;
+  detours_.tidy(now, run.state.schedule());
   // The time that the pace itself leaves between two ticks is no delay.
   const Duration pace = run.status.phase == RunPhase::running ? run.status.period : Duration{};
   const auto is_overdue = [&](const Waiter& waiter) {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "protocol/gateway/client.hpp"
+#include "protocol/gateway/detours.hpp"
 #include "protocol/gateway/recent_answers.hpp"
 #include "protocol/gateway/silent_owners.hpp"
 #include "protocol/gateway/tick_log.hpp"
@@ -33,13 +34,18 @@ using AskedReplicas = std::map<Address, Incarnation>;
 class Queries {
  public:
   /// Numbers start at `first_number`, which must be far from those of any earlier incarnation.
-  Queries(std::size_t row_bytes, u64 first_number)
-      : row_bytes_(row_bytes), most_cells_(grid::most_cells_in_answer(row_bytes)), next_number_(first_number) {}
+  Queries(std::size_t row_bytes, u64 first_number, std::string machine = {})
+      : row_bytes_(row_bytes),
+        most_cells_(grid::most_cells_in_answer(row_bytes)),
+        next_number_(first_number),
+        detours_(std::move(machine)) {}
 
   void ask(Instant now, RequestId request, const AskCells& query, Answers& answers);
   void cancel(RequestId request);
   void handle(Instant now, const QueryPart& part, Answers& answers);
   void handle(Instant now, const LinkBroken& broken);
+  /// An answer has come from this process, or some of one.
+  void hear(Instant now, const Address& peer) { detours_.hear(now, peer); }
   /// Another tick is published.
   void note_progress(Instant now);
   void refuse_all(const std::string& why, Answers& answers);
@@ -149,6 +155,7 @@ class Queries {
   std::vector<u64> landed_;
   RecentAnswers recent_;
   SilentOwners silent_;
+  Detours detours_;
   std::size_t waiting_ = 0;
   Backlogs backlogs_;
   Tick published_ = kNoTick;

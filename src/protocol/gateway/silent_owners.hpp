@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/state_machine.hpp"
+#include "protocol/gateway/detours.hpp"
 
 namespace tickgrid::protocol::gateway {
 
@@ -16,7 +16,8 @@ class SilentOwners {
   bool is_empty() const { return requests_.empty(); }
 
   /// Returns when to call it again.
-  Instant probe(Instant now, const Schedule& schedule, Effects& effects) {
+  Instant probe(Instant now, const RunState& log, Detours& detours, Effects& effects) {
+    const Schedule& schedule = log.schedule();
     std::erase_if(requests_, [&](const auto& silent) {
       return schedule.layouts().empty() || find_shard(*schedule.newest().shards, silent.first) == nullptr;
     });
@@ -24,8 +25,10 @@ class SilentOwners {
     if (now < next_probe_) return next_probe_;
     for (const auto& [owner, request] : requests_) {
       const Query query{request, schedule.generation(), schedule.recorded(), {.box = {0, 0, 1, 1}}, 1, {}};
-      for (const Member* replica : schedule.newest().replicas_of(owner).members)
-        effects.send(replica->address, Lane::control, query);
+      for (const Member* replica : schedule.newest().replicas_of(owner).members) {
+        detours.note_overdue(now, replica->address, log);
+        detours.send(replica->address, query, effects);
+      }
     }
     return next_probe_ = now + kProbeEvery;
   }

@@ -7,6 +7,7 @@
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/store/aggregator.hpp"
 #include "protocol/store/essentials_copy.hpp"
+#include "protocol/store/query_relay.hpp"
 #include "protocol/store/repairer.hpp"
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/leader.hpp"
@@ -87,6 +88,8 @@ class Store final : public StateMachine {
                           [&](const Ending& ending) { effects_.ending = ending; },
                           [&](const Probe& probe) { effects_.send(from, Lane::tick, probe); },
                           [&](PathProbe& probe) { pass_probe_on(from, std::move(probe), effects_); },
+                          [&](const RelayedQuery& relayed) { query_relay_.ask(from, relayed); },
+                          [&](QueryPart& part) { query_relay_.pass_back(std::move(part)); },
                           [&](const ToAggregator& upward) { aggregator_.handle(now, from, upward); },
                           [&](BatchReply& reply) { aggregator_.handle(now, from, std::move(reply)); },
                           [&](const FromAggregator& news) {
@@ -261,6 +264,7 @@ class Store final : public StateMachine {
   store::EssentialsCopy essentials_;
   store::Aggregator aggregator_{options_.coordinators, effects_};
   Uplink uplink_{options_.coordinators};
+  store::QueryRelay query_relay_{effects_};
   /// That of the event or the advance() under way.
   Instant now_;
   Tick saved_tick_ = kNoTick;

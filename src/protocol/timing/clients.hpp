@@ -16,11 +16,14 @@ inline constexpr Duration kExpireQueriesEvery = 100ms;
 inline constexpr Duration kFirstQueryResend = 400ms;
 inline constexpr Duration kLongestQueryResend = kQueryTimeout / 4;
 inline constexpr Duration kQueryResendAfterBreak = 20ms;
+/// An owner that sends nothing for this long after a query's tick is published is asked through a store too.
+inline constexpr Duration kDetourAfter = 1s;
 /// Large windows are paused after they have delayed a tick, but for no longer than this.
 inline constexpr Duration kLongestLargeWindowPause = kQueryTimeout / 2;
 
 static_assert(kDeadAfter < kQueryTimeout && kCautiousTakeover.longest_takeover() < kQueryTimeout);
 static_assert(kExpireQueriesEvery < kQueryTimeout && kQueryTimeout < kFutureQueryTimeout);
+static_assert(2 * (kDetourAfter + kLongestQueryResend) < kQueryTimeout, "a second store must get its turn");
 static_assert(kQueryResendAfterBreak < kFirstQueryResend && kFirstQueryResend < kLongestQueryResend);
 
 /// A gateway repeats a command until the leader answers it, or until its timeout has passed.
