@@ -15,8 +15,13 @@ A test of this found a further delay, of 67 s. The log had forgotten the tick's 
 
 **Cost.** Only with two replicas: a thread in the supervisor, and up to ten synced files a second while a replica or the log lags by over 100 ms. No tick waits for them.
 
-**What is left.** A tick that is whole less than 200 ms and one sync before the power fails, as in a run with no reserve. And a machine that never returns, or whose disk takes no writes.
-`test_forgotten_wrong_tick.py` shows the first, and raises the alarm if the gateway's memory is spared. Two fixes are untried: to sync the mark before such a tick is published, and to have a second gateway
-note it first. Only the second covers a machine that never returns, and both delay the ticks of a run with no reserve.
+**A tick with no reserve.** That left a tick that was whole less than 200 ms before the power failed. So the gateway now does the syncing itself, in a job, and holds a tick that rests on one replica's word
+until the partner agrees, the log has its record, or its mark is synced. It begins that sync after 5 ms, or 100 ms in an unpaced run, whose gateways hear no replica. The supervisor's thread is gone.
 
-**Tests.** `DifferingReplicas.ATickInReserveIsNotedUntilTheyAgreeOnIt`, and `test_remembered_ticks.py`.
+That costs nothing while the reserve lasts. Without one, a tick waits for the slower replica, but no longer than 5 ms and a sync. In an unpaced run it waits for its record.
+
+**What no fix can remove.** A disk that fails, or takes over 400 ms, is not waited for, since guarantee 31 lets no tick wait for a drop. And the gateway's machine may never return.
+Either hides a wrong tick only if its report reached no other gateway and no leader, and its replica is lost too. Those who are left then hold the same bytes as if it had never reported.
+Having a second gateway note the tick first [only adds one more machine that must be lost](bug-resumed-from-a-doubted-tick.md#what-cannot-be-fixed), and stops the ticks when that one is.
+
+**Tests.** `DifferingReplicas.ATickInReserveIsNotedUntilTheyAgreeOnIt`, `TickOnOneWord.*`, `test_remembered_ticks.py` and `test_forgotten_wrong_tick.py`.

@@ -110,6 +110,7 @@ void add_gateway(CommandLine& line) {
   command.add_option("--snapshots", gateway.snapshots, "Remove the link `final` there once the run goes on")
       ->type_name("DIR");
   command.add_option("--amendments", gateway.amendments)->group("");
+  command.add_option("--synced-marks", gateway.synced_marks)->group("");
   command.add_flag("--supervised", gateway.is_supervised)->group("");
   gateway.remove_ends = data::remove_ends;
   command

@@ -56,6 +56,8 @@ void Launcher::start(const GatewayArguments& gateway, const std::vector<std::str
   if (!gateway.snapshots.empty())
     more.push_back("--snapshots=" + std::filesystem::absolute(gateway.snapshots).string());
   if (!gateway.amendments.empty()) more.push_back("--amendments=" + gateway.amendments.string());
+  if (!gateway.synced_marks.empty())
+    more.push_back("--synced-marks=" + std::filesystem::absolute(gateway.synced_marks).string());
   const RoleArguments& role = gateway.role;
   // Each gateway's list begins with the next gateway, so that the clients of different gateways fail over to different
   // ones.

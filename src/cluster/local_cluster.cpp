@@ -206,16 +206,15 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
     launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
-  for (u32 id = 0; id < http_.size(); ++id)
-    launcher_.start(
-        GatewayArguments{.role = role(id),
-                         .http = http_[id],
-                         .snapshots = up_.snapshots.folder,
-                         .amendments = folder_.amendment_box()},
-        urls,
-        gateway_memories_
-            .emplace_back(folder_.published(id), up_.run.replicas > 1 ? folder_.synced_published(id) : Path())
-            .descriptor());
+  for (u32 id = 0; id < http_.size(); ++id) {
+    const Path synced_marks = up_.run.replicas > 1 ? folder_.synced_published(id) : Path();
+    launcher_.start(GatewayArguments{.role = role(id),
+                                     .http = http_[id],
+                                     .snapshots = up_.snapshots.folder,
+                                     .amendments = folder_.amendment_box(),
+                                     .synced_marks = synced_marks},
+                    urls, gateway_memories_.emplace_back(folder_.published(id), synced_marks).descriptor());
+  }
 }
 
 RoleArguments LocalCluster::role(u32 id, std::string machine) {

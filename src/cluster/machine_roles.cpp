@@ -196,12 +196,12 @@ bool MachineRoles::start() {
   if (etcd_index) start_etcd(*etcd_index);
   if (const auto id = place_of(name_, cluster_.coordinators)) start_coordinator(*id);
   if (const auto id = place_of(name_, cluster_.gateways)) {
-    launcher_.start(
-        GatewayArguments{
-            .role = role(*id, Port::gateway), .http = listen(Port::http), .snapshots = cluster_.snapshots.folder},
-        cluster_.gateway_urls(),
-        gateway_memory_.emplace(cluster_.name, name_, cluster_.run.replicas > 1 ? data_.synced_published() : Path())
-            .descriptor());
+    const Path synced_marks = cluster_.run.replicas > 1 ? data_.synced_published() : Path();
+    launcher_.start(GatewayArguments{.role = role(*id, Port::gateway),
+                                     .http = listen(Port::http),
+                                     .snapshots = cluster_.snapshots.folder,
+                                     .synced_marks = synced_marks},
+                    cluster_.gateway_urls(), gateway_memory_.emplace(cluster_.name, name_, synced_marks).descriptor());
   }
   if (has_store())
     launcher_.start(

@@ -290,14 +290,16 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
-  host::Host host(host_options(role, scenario, Kind::central));
-  return http::run_gateway(
-      host, scenario,
-      {.incarnation = new_incarnation(),
-       .coordinators = role.coordinators,
-       .machine = machine_of(role),
-       .lasting_memory = gateway.is_supervised ? marks_in_supervisors_memory() : std::span<protocol::PublishedMark>()},
-      http);
+  host::HostOptions hosting = host_options(role, scenario, Kind::central);
+  protocol::GatewayOptions options{
+      .incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)};
+  if (gateway.is_supervised) options.lasting_memory = marks_in_supervisors_memory();
+  if (!gateway.synced_marks.empty()) {
+    options.sync_marks = std::bind_front(GatewayMemory::sync, gateway.synced_marks);
+    hosting.threads = 1;
+  }
+  host::Host host(hosting);
+  return http::run_gateway(host, scenario, std::move(options), http);
 }
 
 }  // namespace tickgrid::cluster

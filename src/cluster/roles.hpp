@@ -92,6 +92,8 @@ struct GatewayArguments {
                       std::size_t least_inputs) = nullptr;
   /// Where its `up` looks for amendments, if it has one.
   Path amendments;
+  /// The copy of its GatewayMemory, if the run has two replicas.
+  Path synced_marks;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

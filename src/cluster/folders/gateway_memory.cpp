@@ -8,15 +8,11 @@
 #include <cstring>
 
 #include "base/hash.hpp"
-#include "supervisor/supervisor.hpp"
 
 namespace tickgrid::cluster {
 namespace {
 
 using protocol::PublishedMark;
-
-/// A mark is synced once two looks have found it, which leaves most of the default reserve for the disk.
-constexpr Duration kLookEvery = 100ms;
 
 bool is_unused(const PublishedMark& mark) { return mark.run == protocol::RunId{}; }
 
@@ -40,23 +36,20 @@ GatewayMemory::GatewayMemory(os::Path file, os::Path copy) : file_(std::move(fil
   if (::fstat(memory.get(), &status) == 0 && status.st_uid == ::geteuid() &&
       ::posix_fallocate(memory.get(), 0, kBytes) == 0)
     memory_ = std::move(memory);
-  if (!memory_ || copy_.empty()) return;
-  restore_from_copy();
-  copier_ = std::jthread([this](const std::stop_token& stop) { keep_copying(stop); });
+  if (memory_ && !copy_.empty()) restore_from_copy();
 }
 
 GatewayMemory::~GatewayMemory() {
-  copier_ = {};
-  if (!memory_) return;
+  if (is_forgotten_) forget();  // The gateway may have written the copy since.
+  if (is_forgotten_ || !memory_) return;
   Marks marks = read();
   if (std::ranges::all_of(marks, is_unused)) ::unlink(file_.c_str());
   write_copy(std::move(marks));
 }
 
 void GatewayMemory::forget() {
-  copier_ = {};
   write_copy({});
-  copy_.clear();
+  is_forgotten_ = true;
   ::unlink(file_.c_str());
 }
 
@@ -78,30 +71,20 @@ void GatewayMemory::restore_from_copy() {
     if (is_unused(held[slot_of(mark)]))
       std::ignore = ::pwrite(memory_.get(), &mark, sizeof mark, off_t(slot_of(mark) * sizeof mark));
   }
-  copied_ = std::move(marks);
 }
 
-/// A mark that the gateway was just writing does not look the same twice.
-void GatewayMemory::keep_copying(const std::stop_token& stop) {
-  for (Marks before = read(); supervisor::sleep_for(kLookEvery, stop);) {
-    Marks lasting = std::exchange(before, read());
-    for (std::size_t slot = 0; slot < kMarks; ++slot) {
-      if (lasting[slot] != before[slot]) lasting[slot] = {};
-    }
-    write_copy(std::move(lasting));
-  }
-}
-
-void GatewayMemory::write_copy(Marks marks) try {
-  std::erase_if(marks, is_unused);
-  if (copy_.empty() || marks == copied_) return;
+void GatewayMemory::sync(const os::Path& copy, std::span<const PublishedMark> marks) {
   if (marks.empty())
-    std::filesystem::remove(copy_);
+    std::filesystem::remove(copy);
   else
-    os::replace_file(copy_, text_of(marks), os::Durability::durable);
-  copied_ = std::move(marks);
+    os::replace_file(copy, text_of(marks), os::Durability::durable);
+}
+
+void GatewayMemory::write_copy(Marks marks) const try {
+  std::erase_if(marks, is_unused);
+  if (!copy_.empty()) sync(copy_, marks);
 } catch (const std::exception&) {
-  return;  // A disk that fails stops no gateway, and the next look tries again.
+  return;  // The memory still has them.
 }
 
 }  // namespace tickgrid::cluster

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <string>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "os/files.hpp"
@@ -14,8 +14,7 @@ namespace tickgrid::cluster {
 
 /// Where a gateway notes the ticks that it has published ahead of the log, or is about to. It outlives the supervisor.
 ///
-/// To outlive the machine, the marks that stay for a while are synced to the file `copy`, unless that path is empty.
-/// The supervisor does that, so no tick waits for a disk. While the replicas keep up, no mark stays for so long.
+/// To outlive the machine, the gateway syncs some marks to the file `copy`, unless that path is empty.
 class GatewayMemory {
  public:
   static constexpr std::size_t kMarks = 4096;
@@ -34,21 +33,20 @@ class GatewayMemory {
   int descriptor() const { return memory_.get(); }
   /// No later gateway gets any of the marks.
   void forget();
+  /// Replaces the marks in such a copy. It throws if the disk fails.
+  static void sync(const os::Path& copy, std::span<const protocol::PublishedMark> marks);
 
  private:
   using Marks = std::vector<protocol::PublishedMark>;
 
   Marks read() const;
   void restore_from_copy();
-  void keep_copying(const std::stop_token& stop);
-  void write_copy(Marks marks);
+  void write_copy(Marks marks) const;
 
   os::Path file_;
   os::Path copy_;
   os::UniqueFd memory_;
-  /// Those that the copy holds.
-  Marks copied_;
-  std::jthread copier_;
+  bool is_forgotten_ = false;
 };
 
 }  // namespace tickgrid::cluster

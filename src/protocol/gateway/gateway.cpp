@@ -71,6 +71,8 @@ void Gateway::handle(Instant now, Event event) {
     }
   } else if (const auto* receiving = std::get_if<LinkReceiving>(&event)) {
     queries_.hear(now, receiving->peer);
+  } else if (const auto* done = std::get_if<JobDone>(&event)) {
+    held_.handle(*done);
   } else if (std::holds_alternative<Terminate>(event)) {
     effects_.exit = true;
   }
@@ -192,7 +194,8 @@ void Gateway::apply(const Entry& entry) {
   // After its own alarm a gateway follows the log for the sake of orders, but publishes no tick from it.
   if (!alarm_.empty()) return;
   ticks_.skip_through(state_.metadata().first_tick() - 1);
-  for (const TickRecord& record : standing_records(state_.metadata().builds, entry)) ticks_.offer(record);
+  for (const TickRecord& record : standing_records(state_.metadata().builds, entry))
+    ticks_.offer(record, held_.effort_of(record));
   for (const ScheduleChange& change : entry.schedule) {
     moves_.follow(change, state_.schedule().generation(), ticks_.current());
     if (const auto* restart = std::get_if<Restart>(&change)) ticks_.reach(restart->generation, restart->first_tick - 1);
@@ -229,7 +232,10 @@ void Gateway::publish_due_ticks(Instant now) try {
   if (const TickRecord* current = ticks_.find(ticks_.current()))
     assembler_.skip_through(current->tick, current->summary);
   while (std::optional<Published> published = assembler_.take_next(now, clock())) publish(now, *std::move(published));
-  if (status_.replicas > 1) unrecorded_.foresee(run_, assembler_, state_);
+  if (status_.replicas > 1) {
+    unrecorded_.foresee(run_, assembler_, state_);
+    agreed_ = {state_.schedule().generation(), assembler_.agreed()};
+  }
   if (const Instant due = assembler_.next_due(clock()); due > now) next_due_ = due;
 } catch (const Violation& violation) {
   raise_alarm(now, alarm_for(violation));
@@ -246,11 +252,17 @@ void Gateway::publish(Instant now, Published published) {
   // the two records are compared only once the log has one.
   if (record.tick > ticks_.current()) {
     unrecorded_.note(run_, record, state_);
-    ticks_.offer(record, effort);
+    held_.add(now, record, effort, ticks_);
   }
   queries_.note_progress(now);
   moves_.credit(published.all_reports());
   if (auto why = timings_.add(now, std::move(published), status_.period)) effects_.warn("slow_tick", *std::move(why));
+}
+
+Instant Gateway::release_held_ticks(Instant now) {
+  if (!alarm_.empty() || status_.withholds_ticks || is_contradicted()) held_.discard();
+  const HeldTicks::Place recorded{state_.schedule().generation(), state_.schedule().recorded()};
+  return held_.advance(now, std::max(agreed_, recorded), status_.period > Duration{}, ticks_);
 }
 
 void Gateway::raise_alarm(Instant now, Alarm alarm) {
@@ -318,6 +330,7 @@ void Gateway::beat_soon() { next_heartbeat_ = std::min(next_heartbeat_, last_hea
 
 Instant Gateway::advance(Instant now) {
   if (now >= next_due_) publish_due_ticks(now);
+  const Instant held = release_held_ticks(now);
   note_latest(now);
   if (!last_update_at_) last_update_at_ = now;
   if (obstacle_ && now - obstacle_->second > kGatewayOutOfTouchAfter) obstacle_.reset();
@@ -337,7 +350,7 @@ Instant Gateway::advance(Instant now) {
   // Until the log is up to date, the status is a placeholder. Queries would mistake its `last_tick` of 0 for the end of
   // the run.
   const Instant queries = leader_ ? queries_.advance(now, run_view(), effects_, answers_) : kNever;
-  return std::min({next_heartbeat_, next_due_, queries,
+  return std::min({next_heartbeat_, next_due_, held, queries,
                    commands_.advance(now, leader_address_, state_, ticks_.highest(), effects_, answers_),
                    read_archives(now), checkpoints_.advance(now, effects_, answers_)});
 }

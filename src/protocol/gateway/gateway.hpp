@@ -5,6 +5,7 @@
 #include "protocol/gateway/archive_reader.hpp"
 #include "protocol/gateway/checkpoint_reader.hpp"
 #include "protocol/gateway/commands.hpp"
+#include "protocol/gateway/held_ticks.hpp"
 #include "protocol/gateway/move_log.hpp"
 #include "protocol/gateway/news_requests.hpp"
 #include "protocol/gateway/options.hpp"
@@ -84,6 +85,7 @@ class Gateway : public StateMachine {
   bool is_contradicted() const { return status_.credit == LogCredit::contradicted; }
   void publish_due_ticks(Instant now);
   void publish(Instant now, Published published);
+  Instant release_held_ticks(Instant now);
   /// The pace of an earlier launch does not count if it has another period.
   TickClock clock() const { return clock_.period() == status_.period ? clock_ : TickClock{}; }
   /// Whether it may be from before a pause, or of another launch. Until the next, only the leader publishes.
@@ -171,6 +173,9 @@ class Gateway : public StateMachine {
   PairedTicks paired_{state_.schedule()};
   Instant next_own_read_;
   UnrecordedTicks unrecorded_{options_.lasting_memory};
+  HeldTicks held_{options_, effects_};
+  /// The last tick on which the reports here have agreed.
+  HeldTicks::Place agreed_{Generation{}, kNoTick};
   EpochLog epochs_;
   MoveLog moves_;
   Timings timings_;

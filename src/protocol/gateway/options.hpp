@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct GatewayOptions {
   std::string machine;
   /// Its supervisor's, if it has one.
   std::span<PublishedMark> lasting_memory;
+  /// If set, a job calls it to put these marks on a disk, in place of the last. It throws if that fails.
+  std::function<void(std::span<const PublishedMark>)> sync_marks;
 };
 
 }  // namespace tickgrid::protocol

@@ -63,6 +63,70 @@ TEST_F(DifferingReplicas, ATickInReserveIsNotedUntilTheyAgreeOnIt) {
   EXPECT_EQ(memory[0], PublishedMark{});
 }
 
+/// A gateway with a disk has one replica's report of tick 0, which is due.
+class TickOnOneWord : public DifferingReplicas {
+ protected:
+  TickOnOneWord() {
+    status.replicas = 2;
+    status.period = 1s;
+    LogUpdate news{kIncarnation, term, {}, log.image(), {}, log.position(), status};
+    news.run = RunId{9};
+    news.pace = Pace{.id = LogIndex{1}, .period = 1s};
+    process.handle(now, Received{"leader", std::move(news)});
+    pass(0ms);
+    finish_sync();
+    report(kWestWorker);
+    pass(10ms);
+  }
+
+  void report(WorkerId worker) {
+    const ReplicaReport replica{{.coverage = coverage_of({&grid::kAllKeys, 1})}, {.worker = worker, .shard = kWest}};
+    process.handle(now, Received{"worker", Report{Generation{2}, 0, worker, {replica}}});
+    pass(0ms);
+  }
+  void pass(Duration span) {
+    process.advance(now += span);
+    std::ranges::move(process.take_effects().jobs, std::back_inserter(jobs));
+  }
+  void finish_sync(const std::exception_ptr& error = nullptr) {
+    const JobRequest sync = std::exchange(jobs, {}).at(0);
+    if (!error) run_inline(sync.job);
+    process.handle(now, JobDone{sync.id, error});
+    pass(0ms);
+  }
+
+  std::array<PublishedMark, 4> memory{};
+  std::vector<PublishedMark> disk;
+  Gateway process{Schema{}, {kIncarnation, {"leader"}, "", memory, [this](std::span<const PublishedMark> marks) {
+                               disk.assign(marks.begin(), marks.end());
+                             }}};
+  std::vector<JobRequest> jobs;
+};
+
+TEST_F(TickOnOneWord, IsPublishedOnceItsMarkIsSynced) {
+  EXPECT_THAT(process.take_published(), IsEmpty());
+  finish_sync();
+  EXPECT_THAT(disk, testing::ElementsAre(PublishedMark{0, fingerprint({}), RunId{9}}));
+  EXPECT_EQ(process.take_published().size(), 1);
+}
+
+TEST_F(TickOnOneWord, WaitsForNoDiskOnceThePartnerAgrees) {
+  report(kEastWorker);
+  EXPECT_EQ(process.take_published().size(), 1);
+}
+
+TEST_F(TickOnOneWord, IsPublishedThoughTheDiskFails) {
+  finish_sync(std::make_exception_ptr(std::runtime_error("no space left")));
+  EXPECT_EQ(process.take_published().size(), 1);
+}
+
+TEST_F(TickOnOneWord, IsPublishedThoughTheDiskHangs) {
+  pass(390ms);
+  EXPECT_THAT(process.take_published(), IsEmpty());
+  pass(10ms);
+  EXPECT_EQ(process.take_published().size(), 1);
+}
+
 /// The gateway has published a wrong tick 2, and has slept through a rollback.
 class ThawedGateway : public Stage {
  protected:
