@@ -126,8 +126,7 @@ class Up {
     if (status_.alarmed()) {
       display_.notify("the run has halted: " + status_.alarm);
       // The log must have withdrawn the ticks in doubt, or the next start would go on from them.
-      if (status_.replicas > 1 && status_.is(protocol::HaltReason::Kind::alarm))
-        stop_the_run(kShutdownTimeout, [] { return false; });
+      if (status_.is(protocol::HaltReason::Kind::alarm)) stop_the_run(kShutdownTimeout, [] { return false; });
       snapshots_.end_at_alarm(status_);
       cluster_.forget_published_ticks();
       return 1;

@@ -28,7 +28,11 @@ def tick_of(snapshot):
 def spoil_the_survivor(cluster, scenario, folder):
     """Worker 0 must be frozen. Returns the first wrong tick, once 15 more are published."""
     cluster.await_status("the drop", lambda status: status["unprotected_shards"])
-    flip = folder / str(pid_of(cluster, 1))
+    return spoil(cluster, 1, scenario, folder)
+
+
+def spoil(cluster, worker, scenario, folder):
+    flip = folder / str(pid_of(cluster, worker))
     flip.touch()
     eventually("the bit to flip", lambda: not flip.exists())
     last = cluster.await_tick(cluster.await_tick(0)["tick"] + 15)["tick"]
@@ -48,7 +52,7 @@ def raise_late_alarm(cluster, run, wrong):
 
 def assert_resumes_rightly(up, scenario, beyond, first=0, **options):
     last = beyond + 200
-    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **options, **OPTIONS)
+    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **OPTIONS | options)
     status = resumed.await_state("finished")
     assert_complete(
         resumed.stream(last, first), golden.reference(scenario, "--ticks", last + 1, program=FAULTY)[first:]
@@ -112,3 +116,15 @@ def test_a_branch_that_has_no_sound_checkpoint_left_computes_its_past_again(up, 
         saved = save(cluster)
         raise_late_alarm(cluster, run, wrong)
     assert_resumes_rightly(up, scenario, saved, first=30, **origin)
+
+
+def test_a_wrong_record_does_not_strand_a_run_with_one_replica(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    cluster = up(scenario, 1, environment={"FLIP_FOLDER": str(tmp_path)}, **OPTIONS | {"replicas": 1})
+    cluster.await_tick(2)
+    save(cluster)
+    wrong = spoil(cluster, 0, scenario, tmp_path)
+    send_signal([pid_of(cluster, 0)], signal.SIGKILL)
+    assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} " in cluster.complaints()
+    withdrawal = assert_resumes_rightly(up, scenario, wrong, replicas=1)["builds"][-1]
+    assert (withdrawal["basis"], withdrawal["first_tick"]) == ("recomputed", wrong)

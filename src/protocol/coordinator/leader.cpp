@@ -181,7 +181,9 @@ void Leader::watch_health(Instant now, const Published& published) {
 
 void Leader::raise(Alarm alarm) {
   // With one replica, no second result of a saved tick was ever about.
-  if (context_.options.replicas > 1) alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
+  if (context_.options.replicas == 1)
+    alarm.first_in_doubt = std::max(alarm.first_in_doubt, context_.state().saved_tick() + 1);
+  alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
   if (alarmed()) return;
   context_.effects.error("alarm", alarm.reason);
   alarm_.reason = std::move(alarm.reason);
