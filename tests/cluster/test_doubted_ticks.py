@@ -6,7 +6,8 @@ from contextlib import suppress
 from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
 from harness import golden
 from harness.local import frozen, send_signal
-from snapshots import index_of
+from hotspot import steady_fire
+from snapshots import ENDLESS, index_of, new_fire, succeed, write_inputs
 from test_remembered_ticks import MARK
 from test_replicas import await_protection, pid_of
 from test_threads import FAULTY, faulty_scenario
@@ -128,3 +129,15 @@ def test_a_wrong_record_does_not_strand_a_run_with_one_replica(up, tmp_path):
     assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} " in cluster.complaints()
     withdrawal = assert_resumes_rightly(up, scenario, wrong, replicas=1)["builds"][-1]
     assert (withdrawal["basis"], withdrawal["first_tick"]) == ("recomputed", wrong)
+
+
+def test_an_amendment_vouches_for_no_tick_that_an_alarm_has_withdrawn(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20, checkpoint_every=0)
+    run = int(cluster.await_tick(2)["run"], 16)
+    wrong = save(cluster) + 5
+    cluster.await_tick(wrong + 20)
+    raise_late_alarm(cluster, run, wrong)
+    later = write_inputs(tmp_path / "later.jsonl", [{"tick": wrong + 10, "input": new_fire(0)}])
+    succeed("amend", "--dir", cluster.run_dir, "--add", later)
+    assert up(scenario, 1, tick_ms=20).await_tick(wrong)["supersedes"][0]["first_changed_tick"] == wrong

@@ -63,6 +63,11 @@ Fork find_fork(RunSource& source, const protocol::Excerpt& run, const InputOrder
   if (!first_changed) throw UserError("the amendment changes nothing: the run has just those inputs already");
   Fork fork{*first_changed, *first_changed > 0 ? source.excerpt(*first_changed - 1).checkpoint : std::nullopt};
   require_one_model(run, fork.tick());
+  // Clients may hold ticks that an alarm has withdrawn, and the new run's builds will not tell of those after the fork.
+  for (const protocol::Build& build : run.builds) {
+    if (build.basis == protocol::Build::Basis::recomputed && build.first_tick > fork.tick())
+      fork.first_changed_tick = std::min(fork.first_changed_tick, build.first_tick);
+  }
   return fork;
 }
 
