@@ -616,6 +616,10 @@ struct StoreHeartbeat {
   u64 taken_bytes = 0;
   /// As in its last DiskResult.
   u64 free_bytes = std::numeric_limits<u64>::max();
+  std::optional<Duration> wall_time;  ///< as in a WorkerHeartbeat
+  /// As in a GatewayHeartbeat, since the gateways may restart together with the leader.
+  Tick saved_tick = kNoTick;
+  Duration saved_age{};
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -660,6 +664,9 @@ struct Witness {
   bool is_current = false;
   /// Of the log up to `position`. The store syncs these first.
   Essentials essentials;
+  /// The tick that clients are told is saved, and the highest that has a record.
+  Tick saved_tick = kNoTick;
+  Tick recorded_tick = kNoTick;
 };
 
 /// To the sender of a Witness, for a piece of its essentials. There is no answer if it no longer has that.
@@ -1103,6 +1110,12 @@ struct QueryPart {
   Bytes rows;  ///< with `failed`: the text of what the model threw
 };
 
+/// From a gateway that cannot reach an owner, to a store, which asks in its place and passes the answer back.
+struct RelayedQuery {
+  Address owner;
+  Query query;
+};
+
 // ---- Supervisors ----
 
 /// To every coordinator, from a role whose supervisor must learn of the end even if no gateway can tell it.
@@ -1120,7 +1133,7 @@ using MessageVariant =
                  ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
                  AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
                  BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel,
-                 PathProbe>;
+                 PathProbe, RelayedQuery>;
 
 /// Its copy, move and destructor are out of line, since each is code for every alternative, which took half of the time
 /// to compile a file that sends one message.

@@ -59,6 +59,7 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
+                   publisher_.hear(now, heartbeat);
                    trust_.cross_check(heartbeat);
                    trust_.weigh_strangers();
                    if (trust_.is_in_doubt() || loss_guard_.keeps_waiting(now, heartbeat)) return;
@@ -180,7 +181,9 @@ void Leader::watch_health(Instant now, const Published& published) {
 
 void Leader::raise(Alarm alarm) {
   // With one replica, no second result of a saved tick was ever about.
-  if (context_.options.replicas > 1) alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
+  if (context_.options.replicas == 1)
+    alarm.first_in_doubt = std::max(alarm.first_in_doubt, context_.state().saved_tick() + 1);
+  alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
   if (alarmed()) return;
   context_.effects.error("alarm", alarm.reason);
   alarm_.reason = std::move(alarm.reason);
@@ -386,6 +389,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     entry.schedule.emplace_back(Seal{schedule.horizon(), publisher_.recorded()});
     return rebuilds_.propose(entry);
   }
+  if (const bool follows = context_.options.first_due.has_value(); follows != context_.metadata().follows_clock.holds)
+    entry.metadata.emplace_back(FollowsClock{follows});
   Seal seal{schedule.horizon(), publisher_.recorded()};
   const Tick limit = furthest_horizon();
   if (is_sound) {

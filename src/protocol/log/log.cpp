@@ -211,6 +211,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](FollowsClock follows) { metadata_.follows_clock = follows; },
                  [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);
@@ -231,6 +232,10 @@ void RunState::record(const TickRecord& record) {
 void RunState::take_over(const Build& build) {
   metadata_.builds.push_back(build);
   if (build.forced_at == LogIndex{}) return;
+  if (build.basis == Build::Basis::forced && metadata_.is_amended()) {
+    Tick& first_changed = metadata_.origin.value().superseded.back().first_changed_tick;
+    first_changed = std::min(first_changed, build.first_tick);
+  }
   for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
     if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
