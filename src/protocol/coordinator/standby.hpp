@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/failure_detector.hpp"
-#include "protocol/coordinator/takeover_patience.hpp"
+#include "protocol/coordinator/health/takeover_patience.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/roles.hpp"
