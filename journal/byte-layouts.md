@@ -213,6 +213,14 @@ What a model imports (`include/tickgrid/pages.hpp`) becomes two files, which a s
 The cache in `~/.cache/tickgrid` has two more files for each import. `.notes` holds what it printed. The first line of `.sources` is a hash of the index, of the notes, and of each
 source's path, inode, size, modification time and status change time. The paths follow, each ended by a zero byte.
 
+## Endings
+
+In storage version 15, an entry may have a `Parting`: `[stage, workers]`, or `[]` once the cluster is leaving no more. The stage is 1 when it has begun, and 2 when everybody is let go. An image ends with the last of them.
+
+Beside the automatic snapshots, `records-RUN/records.jsonl` is the start of the next one's file of that name. `records-RUN/tally` has the number of its bytes that are durable, a space, their XXH3 in 16 hexadecimal digits, and a line break.
+
+`ended` in a cluster's folder has the same line as `ending` in a data folder.
+
 ## Withdrawn ticks
 
 In storage version 15, an entry may have a `Withdrawal`: `[first_tick]`. It adds a `Build` with the basis 3, whose `forced_at` is that entry.

@@ -22,4 +22,11 @@ The leader hears only workers that leave, takes that for the end of the whole cl
 The run rests on a saved tick. The simulator [starts such a cluster again](../simulated-cluster-let-go.md) only if all its stores were told to leave.
 In a copy that does so for a majority of them, the seed passes. We left the simulator as it is, since the operator did not ask this run to end.
 
-**What to do.** Start the machines again.
+**Fix.** A store that stays shows that not every machine was told to go. While the leader hears one, a worker that has fallen silent counts as staying for 20 s.
+The run still comes to rest and is saved at once, but nobody is let go. Transcript 641 is the story.
+
+We did not count every silent worker so. A fleet that is taken away loses some machines just before the rest get their signal, and a short grace would then cost `final`.
+
+**Cost.** If some machine stays and a worker has just died, the others are let go up to 20 s later.
+
+**What no fix can change.** If every machine that stays is silent, store and all, the leader hears just what it would if they had died and all the rest had been told to stop. The run then ends, saved, and goes on when those machines are started again.

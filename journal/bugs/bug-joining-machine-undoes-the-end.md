@@ -7,8 +7,9 @@
 
 **Fix.** A cluster that has begun to leave is leaving until enough stores stay.
 
-**Test.** Transcript 394.
+A leader that took over in those seconds, after the newcomer had joined, did not know that the cluster was leaving. That was K125.
+The log now has a `Parting`, and nobody is let go until it says so. A new leader keeps it if some store is leaving. Otherwise it is of the launch before.
 
-**Cost.** None. Without those stores the run could not have gone on.
+**Tests.** Transcripts 394 and 640.
 
-**What is left.** A leader that takes over in those seconds, after the newcomer has joined, does not know that the cluster was leaving.
+**Cost.** An end waits for one more write to etcd. A `Parting` needs storage version 15.

@@ -1,4 +1,4 @@
-# A repartition before the upgrade bars the way back (open)
+# A repartition before the upgrade bars the way back
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `IntentKeeper::propose` logs the repartition's entry, which needs storage version 12, whatever the run's own build can read.
 
-**An untried fix.** While a run awaits its upgrade, have the log refuse any entry that its build cannot read, in one place.
+A drain was noted in the same way.
 
-**Test.** `test_a_run_that_awaits_its_upgrade_takes_no_repartition` in `tests/known_issues/test_needless_halts.py`.
+**Fix.** While a run awaits its upgrade, a repartition gets 409, and a drain is not noted in the log.
+For any other change, `Leader::leave_out_unreadable` is the one door: nothing is logged in a higher storage version than the run's state already needs.
+
+**Cost.** A drain in that wait does not outrun an earlier order that was held up.
+
+**Tests.** `test_nodes_of_another_build_halt_until_it_is_checked` in `tests/cluster/test_upgrades.py`. It was K126.

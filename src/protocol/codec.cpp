@@ -43,6 +43,8 @@ constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
 constexpr std::size_t kPlainSize<WitnessChange> = 0;
 template <>
+constexpr std::size_t kPlainSize<Parting> = 0;
+template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
 constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
@@ -80,6 +82,8 @@ template <>
 constexpr u32 kLaterVersion<Commanded> = 12;
 template <>
 constexpr u32 kLaterVersion<WitnessChange> = 15;
+template <>
+constexpr u32 kLaterVersion<Parting> = 15;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>

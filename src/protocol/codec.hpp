@@ -68,6 +68,11 @@ ScheduleDelta decode_delta(const Bytes& bytes);
 template <class Stored>
 std::string encode(const Stored& value);
 
+template <class Stored>
+u32 storage_version_of(const Stored& value) {
+  return u8(encode(value).front());
+}
+
 /// Throws a Violation that says whether the bytes are damaged or of another version.
 template <class Stored>
 Stored decode(std::string_view bytes);

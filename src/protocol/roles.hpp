@@ -41,6 +41,8 @@ struct WorkerOptions {
   const routing::Router* router = nullptr;
   /// If set, it asks the coordinators this every second. See Effects::ending.
   std::function<std::optional<AskEnding>()> ending_question;
+  /// It takes the place of one that died while it was leaving, and stays only for as long as the run needs it.
+  bool starts_leaving = false;
 };
 
 std::unique_ptr<StateMachine> make_worker(const Scenario& scenario, WorkerOptions options);

@@ -217,6 +217,9 @@ def test_nodes_of_another_build_halt_until_it_is_checked(machines, tmp_path, sam
     for evidence in ["", f"ticks={ticks}&fingerprint=1", f"force=true&build={same_model.id}"]:
         assert cluster.gateway.request("POST", f"/v1/upgrade?{evidence}").status == 409
 
+    # The log would note it in a form that the run's own build may be unable to read.
+    assert cluster.gateway.request("POST", "/v1/repartition").status == 409
+
     assert restart_with(same_model)["generation"] == halted["generation"]
     result = same_model("upgrade", "--cluster", cluster.cluster)
     assert result.returncode == 0, result.stderr

@@ -5,7 +5,6 @@ import subprocess
 from cluster import TINY, eventually
 from machines import BASE_PORT, machine_name
 from showing import disc, known, some_machines, within
-from test_upgrades import Build
 
 
 @known("assert within", "K108: both stores that stayed must witness the coming of a third")
@@ -51,16 +50,3 @@ def test_an_etcd_without_its_json_gateway_is_named(tmp_path):
                 assert within(8, lambda: "grpc-gateway" in machines.said(0) + machines.gateway.status()["reason"])
         finally:
             etcd.kill()
-
-
-@known("assert status != 200", "K126: the log takes entries that the run's own build may be unable to read")
-def test_a_run_that_awaits_its_upgrade_takes_no_repartition(three_machines, tmp_path):
-    machines, newer = three_machines, Build(tmp_path / "newer", changes_model=True)
-    machines.start(0, 1, 2)
-    machines.await_tick(5, "saved_tick")
-    machines.order("stop")
-    machines.await_exit()
-    machines.start(0, 1, 2, program=newer.path)
-    machines.await_status("the wait", lambda now: now["pending_upgrade"])
-    status = machines.gateway.request("POST", "/v1/repartition").status
-    assert status != 200

@@ -185,7 +185,7 @@ def test_a_repair_leaves_a_slow_source_in_time():
 
 
 @pytest.mark.xfail(shows="FAILED: progress", strict=False, reason="the run waits for its operator")
-@pytest.mark.parametrize("options", ["910005015 --rebuilds --routed", "911000071 --routed"])
+@pytest.mark.parametrize("options", ["911000071 --routed"])
 def test_a_run_goes_on_after_half_of_its_stores_have_gone(options):
     """A change to the protocol gives these seeds other stories."""
     command = [Path(TICKGRID).with_name("simulate"), "--replay", *options.split()]

@@ -22,22 +22,6 @@ run for 20s
 expect gateway0 -> client Done
 """
 
-TAKEOVER_WHILE_LEAVING = """
-start scenarios/one-fire.toml workers=1 coordinators=2
-run until Tick tick=10
-remove store0
-remove store1
-remove store2
-terminate worker0
-run for 3s
-
-add-worker
-run for 1s
-crash coordinator0
-run for 5s
-expect no Tick
-"""
-
 GATEWAY_CUT_FROM_A_WORKER = """
 start scenarios/one-fire.toml
 run until Tick tick=10
@@ -70,11 +54,6 @@ def test_a_drain_beside_a_cut_path_costs_no_rollback(tmp_path):
 @known("expect gateway0 -> client Done: 0 lines", "K36: tiles are handed over only in a tick", strict=True)
 def test_a_save_waits_for_no_tick_though_a_worker_cannot_reach_the_stores(tmp_path):
     assert_story_holds(tmp_path, SAVE_BESIDE_A_CUT)
-
-
-@known("expect no Tick: ", "K125: the log does not say that the cluster is leaving", strict=True)
-def test_a_new_leader_knows_that_the_cluster_was_leaving(tmp_path):
-    assert_story_holds(tmp_path, TAKEOVER_WHILE_LEAVING)
 
 
 @known("disk Remove archive: 0 lines", "K120: no archive is deleted, since etcd may have lost its entry", strict=True)

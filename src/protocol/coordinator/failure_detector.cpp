@@ -52,7 +52,11 @@ void FailureDetector::forgive(Duration frozen) {
 
 void FailureDetector::remove_dead() {
   const auto is_silent = [&](const auto& entry) { return now_ - entry.second.at > kDeadAfter; };
-  for (const auto& [id, heard] : workers_ | std::views::filter(is_silent)) note_gone(heard.heartbeat);
+  for (const auto& [id, heard] : workers_ | std::views::filter(is_silent)) {
+    note_gone(heard.heartbeat);
+    if (!heard.heartbeat.leaving) silent_stayers_[id] = heard.at;
+  }
+  std::erase_if(silent_stayers_, [&](const auto& silent) { return now_ - silent.second >= kGiveUpOnStoreAfter; });
   for (const auto& [id, heard] : stores_ | std::views::filter(is_silent)) stores_last_heard_[id] = heard.at;
   workers_.erase_if(is_silent);
   stores_.erase_if(is_silent);
@@ -94,6 +98,7 @@ bool FailureDetector::hear(const WorkerHeartbeat& heartbeat, Duration age) {
   if (known != workers_.end() && progress_of(known->second.heartbeat) == progress_of(heartbeat))
     standstill = known->second.standstill + std::max(sent_at - known->second.directly_at, Duration{});
   workers_[heartbeat.member.id] = {heartbeat, sent_at, last_sign, sent_at, standstill};
+  silent_stayers_.erase(heartbeat.member.id);
   return true;
 }
 

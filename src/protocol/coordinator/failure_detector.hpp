@@ -89,6 +89,8 @@ class FailureDetector {
 
   /// Whether a quorum of stores is leaving, and no living store or worker stays.
   bool everyone_is_leaving() const;
+  /// Whether a worker that was not leaving has fallen silent, and has not been given up yet.
+  bool may_silent_worker_stay() const { return !silent_stayers_.empty(); }
   /// False if there are none.
   bool all_workers_are_leaving() const;
 
@@ -126,6 +128,8 @@ class FailureDetector {
   std::set<Incarnation> gone_;
   /// The sequence number of the last heartbeat of each such worker.
   std::map<Incarnation, u64> last_beats_;
+  /// When each was last heard.
+  std::map<WorkerId, Instant> silent_stayers_;
   std::map<StoreId, Instant> stores_last_heard_;
   std::map<StoreId, Incarnation> store_processes_;
   std::map<StoreId, Instant> disks_failing_since_;

@@ -137,8 +137,13 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
                     !checkpoints_.awaits(heartbeat.member.id);
   // The successors of the workers that have crashed may be all that is left to replay the published ticks with.
   const auto is_needed_to_end = [&] {
-    if (!recovery_.cause() || !rollback_limit_.suspects_model()) return false;
-    return is_cluster_leaving() ? !may_cluster_leave() : rollback_limit_.may_lead_departure(now, heartbeat.member);
+    if (is_cluster_leaving()) return !may_cluster_leave();
+    const bool is_successor =
+        context_.begun() && std::ranges::any_of(*context_.schedule().newest().roster, [&](const Member& member) {
+          return member.id == heartbeat.member.id && member.incarnation != heartbeat.member.incarnation;
+        });
+    return (is_successor || (recovery_.cause() && rollback_limit_.suspects_model())) &&
+           rollback_limit_.may_lead_departure(now, heartbeat.member);
   };
   if (heartbeat.leaving && free && !heartbeat.uploading && !is_needed_to_end()) send_leave(true);
 }
@@ -291,6 +296,7 @@ void Leader::write(Instant now) {
     Entry entry;
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
+    leave_out_unreadable(entry);
     if (!entry.metadata.empty() || !entry.schedule.empty()) {
       next_draft_ = now + sealer_.draft_every();
       return log.append(std::move(entry), std::move(new_base));
@@ -326,7 +332,7 @@ bool Leader::may_compute(const Phase& phase) {
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry, std::min(rebuilds_.last_tick_to_record(), alarm_.first_in_doubt - 1));
   withdraw_doubted_ticks(entry);
-  note_departure();
+  note_departure(entry);
   save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
@@ -367,6 +373,13 @@ void Leader::draft(Instant now, Entry& entry) {
   if (sealer_.owes_repartition() != context_.metadata().owes_repartition)
     entry.metadata.emplace_back(Repartition{sealer_.owes_repartition()});
   if (alarm_ != logged_alarm()) entry.metadata.emplace_back(alarm_);
+}
+
+void Leader::leave_out_unreadable(Entry& entry) const {
+  if (!context_.awaits_upgrade() || has_any<Build>(entry)) return;
+  std::erase_if(entry.metadata, [&](const MetadataChange& change) {
+    return storage_version_of(Entry{.metadata = {change}}) > readable_version_;
+  });
 }
 
 void Leader::close_generation() {

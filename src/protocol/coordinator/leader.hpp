@@ -101,6 +101,8 @@ class Leader {
 
   void write(Instant now);
   void draft(Instant now, Entry& entry);
+  /// Until the upgrade, the run's own build must be able to go on.
+  void leave_out_unreadable(Entry& entry) const;
   void close_generation();
   void draft_ticks(Instant now, Entry& entry);
   void committed(Instant now, const Entry& entry);
@@ -148,7 +150,7 @@ class Leader {
   /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest, until
   /// enough stores stay, or one of its own workers turns out to. A worker that joins changes nothing.
   bool is_cluster_leaving() const;
-  void note_departure();
+  void note_departure(Entry& entry);
   /// The run takes no new input meanwhile.
   bool is_ending() const;
   /// Whether published ticks must stay unsaved, so that it is of no use to wait for them.
@@ -233,14 +235,12 @@ class Leader {
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
-  /// For as long as the cluster is leaving, from when nobody who stays can have been overlooked.
-  struct Departure {
-    /// The run's own, as opposed to those that have joined since.
-    std::set<WorkerId> workers;
-    /// Everybody has been let go, and may have begun to exit, so no worker can call it off.
-    bool is_final = false;
-  };
-  std::optional<Departure> departure_;
+  /// As it will be once the next entry is in the log.
+  Parting parting_ = context_.metadata().parting;
+  /// That of an earlier leader may also be of an earlier launch.
+  bool is_parting_inherited_ = true;
+  /// While the run awaits its upgrade: the highest storage version that its own build is known to read.
+  u32 readable_version_ = context_.awaits_upgrade() ? storage_version_of(context_.state().image()) : kStorageVersion;
   /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier
   /// process of a gateway. Nobody may remember that it was.
   Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);

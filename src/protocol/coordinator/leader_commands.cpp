@@ -69,6 +69,11 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                                  CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
                                               "the run is stopped, and its nodes are exiting; start them again"});
   }
+  if (std::holds_alternative<Command::Repartition>(command.action) && context_.awaits_upgrade()) {
+    return context_.effects.send(gateway, Lane::control,
+                                 CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
+                                              "the run has no tiles to move until it is upgraded; see /v1/status"});
+  }
   if (intents_.is_outrun(command) && !is_done_already(command.action))
     return refuse("another order has come meanwhile, so this one is dropped; see /v1/status");
   const Tick published = std::max(tick_to_save(), command.published);

@@ -5,6 +5,9 @@
 namespace tickgrid::protocol {
 namespace {
 
+/// For a worker that has died to be heard again. It is well within a machine's usual grace.
+constexpr Duration kTimeToRestart = 10s;
+
 constexpr auto kLeaves = [](const auto& process) { return process.second.heartbeat.leaving; };
 
 /// Workers that leave without their machines go on until others come.
@@ -20,9 +23,21 @@ Roster logged_workers(const LeaderContext& context) {
   return workers;
 }
 
-/// A coordinator that has just started, or was cut off, may so far have heard only those that leave.
+/// A machine that is leaving starts a worker again if that dies.
+bool may_worker_restart(const LeaderContext& context) {
+  std::set<std::string_view> machines;
+  for (const auto& [id, store] : context.detector.stores()) {
+    if (store.heartbeat.leaving) machines.insert(store.heartbeat.location.machine);
+  }
+  return std::ranges::any_of(logged_workers(context),
+                             [&](const Member& one) { return machines.contains(one.machine); });
+}
+
+/// A coordinator that has just started, or was cut off, may so far have heard only those that leave. And if some
+/// machine stays, nobody has told them all to go, so a worker that has fallen silent may stay too.
 bool knows_who_stays(const LeaderContext& context) {
   const FailureDetector& detector = context.detector;
+  if (detector.may_silent_worker_stay() && !std::ranges::all_of(detector.stores(), kLeaves)) return false;
   if (detector.has_listened_long_enough()) return true;
   const auto is_worker_heard = [&](const Member& worker) { return detector.workers().contains(worker.id); };
   const auto is_store_heard = [&](const StoreLocation& store) { return detector.stores().contains(store.id); };
@@ -39,21 +54,30 @@ void Leader::save_if_all_workers_leave() {
 }
 
 bool Leader::is_cluster_leaving() const {
-  const auto stays = [&](const auto& worker) { return !kLeaves(worker) && departure_->workers.contains(worker.first); };
-  const bool still_departs =
-      departure_ && (departure_->is_final || std::ranges::none_of(context_.detector.workers(), stays));
-  return (still_departs || do_all_workers_machines_leave(context_.detector)) &&
-         !do_enough_stores_stay(context_.metadata(), context_.detector);
+  using enum Parting::Stage;
+  const FailureDetector& detector = context_.detector;
+  const auto stays = [&](const auto& worker) {
+    return !kLeaves(worker) && std::ranges::binary_search(parting_.workers, worker.first);
+  };
+  const bool stands =
+      parting_.stage != none && (!is_parting_inherited_ || std::ranges::any_of(detector.stores(), kLeaves));
+  const bool still_departs = stands && (parting_.stage == final || std::ranges::none_of(detector.workers(), stays));
+  return (still_departs || do_all_workers_machines_leave(detector)) &&
+         !do_enough_stores_stay(context_.metadata(), detector);
 }
 
-void Leader::note_departure() {
-  if (!is_cluster_leaving()) return departure_.reset();
-  if (!departure_) {
-    if (!knows_who_stays(context_)) return;
-    departure_ = Departure{};
-    for (const Member& worker : logged_workers(context_)) departure_->workers.insert(worker.id);
+void Leader::note_departure(Entry& entry) {
+  using enum Parting::Stage;
+  if (!is_cluster_leaving()) {
+    parting_ = {};
+  } else if (parting_.stage == none && knows_who_stays(context_)) {
+    parting_.stage = begun;
+    for (const Member& worker : logged_workers(context_)) parting_.workers.push_back(worker.id);
+    std::ranges::sort(parting_.workers);
   }
-  departure_->is_final |= leavers() == Ending::Leavers::everybody;
+  is_parting_inherited_ = false;
+  if (parting_.stage == begun && may_cluster_leave()) parting_.stage = final;
+  if (parting_ != context_.metadata().parting) entry.metadata.emplace_back(parting_);
 }
 
 bool Leader::is_ending() const {
@@ -85,7 +109,8 @@ bool Leader::has_stopped(Instant now) const {
 
 bool Leader::may_cluster_leave() const {
   const auto& witnessed = context_.metadata().witnessed;
-  const bool has_no_worker = context_.detector.workers().empty() && recovery_.cause();
+  const bool has_no_worker = context_.detector.workers().empty() && recovery_.cause() &&
+                             (reviewed_at_ > recovery_.cause_since() + kTimeToRestart || !may_worker_restart(context_));
   const bool cannot_step = has_no_worker || context_.awaits_upgrade() || context_.ends_too_soon();
   const bool is_done = witnessed.saved_tick >= tick_to_rest_on() || cannot_step || can_save_no_more();
   return is_done && witnessed.inputs >= context_.schedule().inputs().size() && context_.saved_is_witnessed() &&
@@ -94,7 +119,10 @@ bool Leader::may_cluster_leave() const {
 
 Ending::Leavers Leader::leavers() const {
   using enum Ending::Leavers;
-  if (is_cluster_leaving()) return (departure_ || knows_who_stays(context_)) && may_cluster_leave() ? everybody : all;
+  // A run that awaits its upgrade cannot log that, and no later leader could make it go on.
+  const Parting& binding = context_.awaits_upgrade() ? parting_ : context_.metadata().parting;
+  const bool is_let_go = parting_.stage == Parting::Stage::final && binding.stage == Parting::Stage::final;
+  if (is_cluster_leaving()) return is_let_go && may_cluster_leave() ? everybody : all;
   if (!context_.detector.all_workers_are_leaving())
     return std::ranges::any_of(context_.detector.workers(), kLeaves) ? some : none;
   const bool is_saved = parting_tick_ && context_.metadata().witnessed.saved_tick >= *parting_tick_;

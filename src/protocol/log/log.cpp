@@ -189,6 +189,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone); },
                  [&](const WitnessChange& witnesses) { metadata_.witness_change = witnesses; },
+                 [&](const Parting& parting) { metadata_.parting = parting; },
                  [&](Intent intent) {
                    metadata_.intent = intent;
                    metadata_.promised_rest = kNoTick;

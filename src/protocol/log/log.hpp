@@ -313,11 +313,27 @@ struct Expiry {
   std::vector<LogIndex> dropped;
 };
 
+/// The whole cluster is leaving, and nobody who stays can have been overlooked.
+struct Parting {
+  enum class Stage : u8 {
+    none,
+    begun,
+    /// Everybody is let go, and may have begun to exit, so no worker can call it off.
+    final
+  };
+
+  Stage stage = Stage::none;
+  /// The run's own, as opposed to those that have joined since.
+  std::vector<WorkerId> workers;
+
+  friend bool operator==(const Parting&, const Parting&) = default;
+};
+
 /// The changes that workers need not hear of. A Manifest saves its tick; a StoreLocation adds or moves a store.
-using MetadataChange =
-    std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent, Commanded, Alarm,
-                 SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput, FailedAttempts, SlowMachines,
-                 Repartition, OverflowedTick, ManifestPart, Founding, Retention, Expiry, WitnessChange, Withdrawal>;
+using MetadataChange = std::variant<Records, Manifest, Previous, ArchiveRef, StoreLocation, Rehome, Retirement, Intent,
+                                    Commanded, Alarm, SealLimit, Replay, Witnessed, Build, Reservation, RefusedInput,
+                                    FailedAttempts, SlowMachines, Repartition, OverflowedTick, ManifestPart, Founding,
+                                    Retention, Expiry, WitnessChange, Withdrawal, Parting>;
 
 struct Entry {
   LogIndex index{};
@@ -399,6 +415,7 @@ struct RunMetadata {
   /// The lasting stores that are retired, but have neither left nor been forgotten.
   std::vector<StoreLocation> absent_stores;
   WitnessChange witness_change;
+  Parting parting;
 
   /// All that the stores must hold, each once, newest first.
   std::vector<const Manifest*> checkpoints() const;

@@ -385,7 +385,7 @@ class Worker final : public StateMachine {
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
   u64 heartbeats_ = 0;
-  bool leaving_ = false;
+  bool leaving_ = context_.options.starts_leaving;
   bool lacks_inheritance_ = false;
   bool news_ = false;
   bool missed_update_ = false;

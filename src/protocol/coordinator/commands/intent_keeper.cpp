@@ -36,7 +36,8 @@ bool IntentKeeper::note(u64 request) {
 }
 
 bool IntentKeeper::note_repartition(u64 request) {
-  if (!remember(request)) return false;
+  // The run's own build may be unable to read where that is noted.
+  if (context_.awaits_upgrade() || !remember(request)) return false;
   last_repartition_ = request;
   return true;
 }

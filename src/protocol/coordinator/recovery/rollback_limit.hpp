@@ -19,8 +19,9 @@ namespace tickgrid::protocol {
 /// take this one's report with it. Then it gives the tick up, and replays the published ones to save them. If that
 /// fails too, it ends on the tick that is saved.
 ///
-/// Nobody restarts a worker that is leaving, so each crash may be the last. Once a tick has failed twice, such a run
-/// saves the recorded ticks first. It then tries each further tick by itself, and saves it before it tries the next.
+/// A machine that is leaving has only its grace, so each crash may be the last. Once a tick has failed twice, such a
+/// run saves the recorded ticks first. It then tries each further tick by itself, and saves it before it tries the
+/// next.
 class RollbackLimit {
  public:
   static constexpr u32 kMostAttempts = 5;
