@@ -12,10 +12,12 @@ And the successor of a worker that had crashed was in no roster, so the leader l
 It then tries one tick at a time, and saves each before it seals the next. A crash now costs nothing that was published.
 Idle workers are kept for that, and wait 2.5 s in case their machine's signal is the first of all.
 
-We did not have a leaving `node` restart its workers. The leader would take each for a worker that stays, and call the departure off.
+That left K80. An attempt that was sealed before the signal, or before the second failure, still took its workers with it. If the rest could not hold the grid, the run ended on its saved tick.
 
-**Cost.** One save for each tick that may have been published but has no record, and only after two failures in a row.
+So a leaving `node` now starts a worker again if it dies. We had shied from that, because the leader would take it for one that stays, and call the departure off. It is therefore started as one that is leaving.
+The leader keeps every idle worker until the cluster is let go, and a dead worker's successor for the 2.5 s in which the other machines' signals come.
+If it hears no worker at all, it waits 10 s for those whose machines are still there.
 
-**What is left.** An attempt that was sealed before the signal, or before the second failure, still takes its workers with it. If the rest cannot hold the grid, the run ends on its saved tick, and the next start replays the rest.
+**Cost.** One save for each tick that may have been published but has no record, and only after two failures in a row. If every worker hangs, an end takes 10 s longer.
 
-**Tests.** Transcript 433, and `test_crash_while_leaving.py` for what is left.
+**Tests.** Transcript 433, and `test_the_published_ticks_are_saved_though_the_workers_crash_after_sigterm` in `tests/cluster/test_signals.py`.

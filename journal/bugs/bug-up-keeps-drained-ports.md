@@ -1,4 +1,4 @@
-# `up` keeps the ports of drained workers (open)
+# `up` keeps the ports of drained workers
 
 **Found by** a model that tested runs at their limits.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `LocalCluster::scale` gives each new worker new ports, and `PortReservations` frees none.
 
-**An untried fix.** Tie the reservations to the supervised process, and free them when it retires.
+**Fix.** Each worker has reservations of its own. They go once it has been drained and has ended, and so does the supervisor's record of it, with its thread.
 
-**Test.** `test_up_keeps_nothing_of_a_drained_worker` in `tests/known_issues/test_growth.py`.
+**Cost.** None.
+
+**Test.** `test_up_keeps_nothing_of_a_drained_worker` in `tests/cluster/test_old_runs.py`. It was K106.

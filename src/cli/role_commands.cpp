@@ -55,6 +55,7 @@ void add_worker(CommandLine& line) {
   add_memory(command, "--memory", worker.memory_bytes);
   add_threads(command, worker.threads, "How many threads step its tiles")->capture_default_str();
   add_as_large(command, worker.as_large);
+  command.add_flag("--leaving", worker.is_leaving)->group("");
   command.add_option("--numa-node", worker.numa_node, "Run only on the cores of this NUMA node")
       ->transform(whole_number(0, kMostId));
   command.add_option("--sharers", worker.sharers, "How many workers share this machine's memory and link")

@@ -190,7 +190,8 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
   const etcd::EtcdOptions etcd = start_local_etcd(folder_, identity_, etcd_program_, etcd::DamagedMember::rejoins,
                                                   ports_, etcd_guards_, supervisor_, notify_, up_.refound_etcd);
   std::vector<RoleArguments> coordinators;
-  for (u32 id = 0; id < kCoordinators; ++id) coordinators_.push_back(coordinators.emplace_back(role(id)).listen);
+  for (u32 id = 0; id < kCoordinators; ++id)
+    coordinators_.push_back(coordinators.emplace_back(role(id, ports_)).listen);
   for (RoleArguments& each : coordinators) {
     each.coordinators = coordinators_;
     const CoordinatorArguments coordinator{
@@ -204,11 +205,11 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
     launcher_.start(coordinator);
   }
   for (u32 id = 0; id < RunFolder::kStores; ++id) {
-    launcher_.start(StoreArguments{role(id, RunFolder::machine_of_store(id)), folder_.store(id)});
+    launcher_.start(StoreArguments{role(id, ports_, RunFolder::machine_of_store(id)), folder_.store(id)});
   }
   for (u32 id = 0; id < http_.size(); ++id)
     launcher_.start(
-        GatewayArguments{.role = role(id),
+        GatewayArguments{.role = role(id, ports_),
                          .http = http_[id],
                          .snapshots = up_.snapshots.folder,
                          .amendments = folder_.amendment_box()},
@@ -218,10 +219,10 @@ LocalCluster::LocalCluster(const UpArguments& up, const LocalHome& home, const S
             .descriptor());
 }
 
-RoleArguments LocalCluster::role(u32 id, std::string machine) {
-  const auto kept_port = [this] {
-    Address address = ports_.reserve_any();
-    ports_.keep_for_this_user(address);
+RoleArguments LocalCluster::role(u32 id, net::PortReservations& ports, std::string machine) {
+  const auto kept_port = [&ports] {
+    Address address = ports.reserve_any();
+    ports.keep_for_this_user(address);
     return address;
   };
   return {.scenario = scenario::scenario_copy_in(folder_.path),
@@ -292,7 +293,9 @@ void LocalCluster::scale(u32 workers) {
   const WorkerLayout layout = local_workers({workers, workers_.threads, up_.worker_memory_bytes});
   note_workers(folder_.path, {std::max(workers / up_.run.replicas, 1U), layout.threads, layout.memory_bytes});
   for (auto i = u32(running.size()); i < workers; ++i) {
-    RoleArguments worker = role(next_worker_++);
+    net::PortReservations ports;
+    RoleArguments worker = role(next_worker_++, ports);
+    worker_ports_.emplace(worker.id, std::move(ports));
     // A shard's replicas never share a machine, so each worker has to count as a machine of its own.
     if (up_.run.replicas > 1) worker.machine = fmt::format("worker-{}", worker.id);
     launcher_.start(layout.worker(i, std::move(worker), up_.run));
@@ -323,6 +326,7 @@ void LocalCluster::forget_published_ticks() {
 }
 
 void LocalCluster::serve_scale_request() {
+  for (const u32 worker : supervisor_.reap_workers()) worker_ports_.erase(worker);
   const Path taken = folder_.taken_scale_request();
   std::error_code error;
   std::filesystem::rename(folder_.scale_request(), taken, error);

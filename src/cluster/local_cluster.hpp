@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "cluster/folders/beginning_folder.hpp"
 #include "cluster/folders/gateway_memory.hpp"
@@ -106,7 +107,7 @@ class LocalCluster {
   void forget_published_ticks();
 
  private:
-  RoleArguments role(u32 id, std::string machine = "local");
+  RoleArguments role(u32 id, net::PortReservations& ports, std::string machine = "local");
 
   const UpArguments& up_;
   supervisor::Notify notify_;
@@ -116,6 +117,8 @@ class LocalCluster {
   bool resumes_;
   supervisor::RunIdentity identity_;
   net::PortReservations ports_;
+  /// Until each worker has been drained, and has ended.
+  std::map<u32, net::PortReservations> worker_ports_;
   const std::vector<Address>& http_;  ///< of each gateway
   /// The run's name and a part that is new for each launch. A process of another cluster that happens to connect to one
   /// of our ports is therefore refused.

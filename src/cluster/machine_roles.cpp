@@ -6,6 +6,7 @@
 #include "cluster/folders/beginning_folder.hpp"
 #include "cluster/folders/ending_file.hpp"
 #include "cluster/folders/store_folder.hpp"
+#include "cluster/guest_number.hpp"
 #include "cluster/namesake.hpp"
 #include "cluster/settings/seats.hpp"
 #include "etcd/calls/external_etcd.hpp"
@@ -213,10 +214,6 @@ bool MachineRoles::start() {
   return true;
 }
 
-void MachineRoles::drain_workers() {
-  for (const u32 worker : supervisor_.workers()) supervisor_.drain(worker);
-}
-
 std::optional<std::string> MachineRoles::step_down() {
   const std::optional<u32> etcd_index = place_of(name_, cluster_.etcd);
   if (!etcd_index && !coordinates()) return std::nullopt;
@@ -241,15 +238,9 @@ std::optional<std::string> MachineRoles::step_down() {
   return "no other coordinator leads";
 }
 
-// A machine that is not in the cluster file takes the first number that is free, or that it has claimed before. The
-// claims are in etcd, under another prefix than the run's keys.
 std::optional<u32> MachineRoles::number() try {
   if (const auto listed = place_of(name_, cluster_.machines)) return listed;
-  etcd::EtcdOptions etcd = cluster_.etcd_options();
-  for (auto candidate = u32(cluster_.machines.size());; ++candidate) {
-    etcd.prefix = fmt::format("{}{}/{}/", etcd::kMachinesPrefix, cluster_.name, candidate);
-    if (etcd::EtcdAdmin(etcd).claim(name_)) return candidate;
-  }
+  return claim_guest_number(cluster_, name_);
 } catch (const etcd::EtcdError& error) {
   if (!std::exchange(said_it_waits_, true)) {
     notify_(

@@ -50,7 +50,7 @@ class MachineRoles {
   const DataFolder& data() const { return data_; }
   /// Whether its roles go by an address from which it no longer reaches the others.
   bool has_moved() const { return own_address_ && own_address_->has_changed(); }
-  void drain_workers();
+  void drain_workers() { supervisor_.drain_workers(); }
   bool any_worker_runs() const { return supervisor_.any_worker_runs(); }
   bool coordinates() const { return place_of(name_, cluster_.coordinators).has_value(); }
   bool has_store() const;

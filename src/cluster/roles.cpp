@@ -163,6 +163,7 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .router = host.router(),
                                   .ending_question = question_left_to_role(hosting)};
   if (worker.as_large) behave_as_large(options);
+  options.starts_leaving = worker.is_leaving;
   return host.run(*protocol::make_worker(scenario, std::move(options)));
 }
 

@@ -50,6 +50,8 @@ struct WorkerArguments {
   /// As RunOptions::as_large. All the workers of a run must agree on it.
   bool as_large = false;
   std::optional<u32> numa_node;
+  /// It takes the place of one that died while it drained.
+  bool is_leaving = false;
 };
 
 struct CoordinatorArguments {

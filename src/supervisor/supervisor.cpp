@@ -101,7 +101,10 @@ class Supervisor::Supervised {
         supervisor_(supervisor),
         service_(std::move(service)),
         log_(supervisor.folder_ / "logs" / fmt::format("{}-{}.log", info.role, info.id)),
-        thread_([this](const std::stop_token& stop) { keep_running(stop); }) {}
+        thread_([this](const std::stop_token& stop) {
+          keep_running(stop);
+          has_ended = true;
+        }) {}
 
   bool is_worker() const { return info.role == "worker"; }
 
@@ -116,6 +119,8 @@ class Supervisor::Supervised {
   const os::Child* child = nullptr;
   bool retired = false;
   std::atomic<bool> draining = false;
+  /// Its thread has nothing left to do.
+  std::atomic<bool> has_ended = false;
 
  private:
   void keep_running(const std::stop_token& stop) {
@@ -133,7 +138,9 @@ class Supervisor::Supervised {
   }
 
   /// Returns whether to run it again.
-  bool run(const os::Invocation& invocation) {
+  bool run(os::Invocation invocation) {
+    const bool starts_to_leave = is_worker() && draining;
+    if (starts_to_leave) invocation.arguments.emplace_back("--leaving");
     bound_log(log_);
     os::UniqueFd output = open_log(log_, O_WRONLY | O_APPEND);
     if (!output) output = os::UniqueFd(::open("/dev/null", O_WRONLY | O_CLOEXEC));  // a full disk must not stop a run
@@ -141,6 +148,7 @@ class Supervisor::Supervised {
     const u64 kills_before = os::count_kills_for_memory();
     const os::Child process(invocation, output.get(), supervisor_.lock_descriptor_);
     if (!record_child(&process)) process.signal(SIGKILL);
+    if (is_worker() && draining && !starts_to_leave) process.signal(SIGTERM);
     std::optional<os::Exit> exit;
     while (!(exit = process.wait(kCheckEvery))) check(process);
     const std::string said = exit->status != 0 ? read_log_from(log_, log_start) : "";
@@ -214,7 +222,7 @@ std::vector<u32> Supervisor::workers() const {
   const std::lock_guard guard(mutex_);
   std::vector<u32> ids;
   for (const auto& each : supervised_) {
-    if (each->is_worker() && !each->retired) ids.push_back(each->info.id);
+    if (each->is_worker() && !each->retired && !each->draining) ids.push_back(each->info.id);
   }
   return ids;
 }
@@ -224,6 +232,26 @@ void Supervisor::drain(u32 worker) {
   for (const auto& each : supervised_) {
     if (each->is_worker() && each->info.id == worker) each->retire(SIGTERM);
   }
+}
+
+void Supervisor::drain_workers() {
+  const std::lock_guard guard(mutex_);
+  for (const auto& each : supervised_) {
+    if (!each->is_worker()) continue;
+    each->draining = true;
+    if (each->child != nullptr) each->child->signal(SIGTERM);
+  }
+}
+
+std::vector<u32> Supervisor::reap_workers() {
+  const std::lock_guard guard(mutex_);
+  std::vector<u32> ids;
+  std::erase_if(supervised_, [&](const auto& each) {
+    const bool is_gone = each->is_worker() && each->has_ended;
+    if (is_gone) ids.push_back(each->info.id);
+    return is_gone;
+  });
+  return ids;
 }
 
 bool Supervisor::any_worker_runs() const {

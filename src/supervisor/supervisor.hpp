@@ -56,6 +56,10 @@ class Supervisor {
   std::vector<u32> workers() const;
   /// Asks a worker to hand over its tiles and exit. It is not started again, however it ends.
   void drain(u32 worker);
+  /// Asks them all. One that dies instead is started again with --leaving, since the last save may need it.
+  void drain_workers();
+  /// Returns the drained workers that have ended, and keeps nothing of them.
+  std::vector<u32> reap_workers();
   bool any_worker_runs() const;
   /// Asks the store to exit once others hold its chunks, and returns whether it has. If it dies instead it is started
   /// again, so ask until then.
