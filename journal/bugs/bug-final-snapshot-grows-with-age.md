@@ -1,4 +1,4 @@
-# A long run leaves no final snapshot (open)
+# A long run leaves no final snapshot
 
 **Found by** a model that tested runs at their limits.
 
@@ -7,6 +7,8 @@ The default grace would last for five to eight days of ticks.
 
 **Cause.** Every snapshot fetches all tick records from 0 into one string. `SnapshotSeries::write_final` sees progress only in the draft's folder of chunks, which stands still meanwhile.
 
-**An untried fix.** Keep the records as one file for each archive, and link those that the last snapshot has. Let the writer show that it lives.
+**Fix.** The writers [copy the records while the run goes on](../records-ahead-of-the-end.md), and the last snapshot renames that file. A writer also shows that it lives, so the others wait for it whatever it is doing.
 
-**Test.** `test_a_snapshot_does_not_copy_the_records_that_the_last_one_has` in `tests/known_issues/test_growth.py`. It shows the growth, since the loss takes minutes.
+**Cost.** One more copy of the records in the folder of snapshots, 250 bytes a tick. Each writer asks a gateway for the status every second. No format of a snapshot has changed.
+
+**Tests.** `tests/cluster/test_old_runs.py` and `kept_records_test.cpp`. It was K104.

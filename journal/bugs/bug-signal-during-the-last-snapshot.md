@@ -1,4 +1,4 @@
-# A first signal during the last snapshot costs `final` (open)
+# A first signal during the last snapshot costs `final`
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The wait for the last snapshot handles signals by rules of its own. `Up::leave_snapshot` takes any signal for a second one, and a `node` does not begin to drain there.
 
-**An untried fix.** One rule for both: a first signal marks the machine as leaving, and the snapshot goes on.
+**Fix.** [One rule for both](../one-rule-for-signals.md). The snapshot is written on a thread of its own, so a first signal ends only the wait for it. A `node` then drains like the others, and awaits it again.
 
-**Test.** `test_one_signal_after_a_stop_leaves_the_final_snapshot` in `tests/known_issues/test_signals.py`.
+The same mistake was in two more places. A first signal cut a `node`'s lingering short, so the machines that had yet to hear of the end could lose their leader. And one that saw the last tick saved exited with 0 before any snapshot.
+
+**Cost.** A `node` that gets its first signal while it lingers takes up to 5 s longer to exit.
+
+**Tests.** `tests/cluster/test_signals.py`, and the tests of signals in `node_machine_test.cpp`. It was K124.

@@ -12,5 +12,7 @@ We first gave the status 500 ms, which made all ten looks short. But a machine w
 
 **Tests.** `LoneNode.GivesUpOnASilentMemberOfEtcdAfterTenSeconds` counts the looks, and `tests/cluster/test_slow_exit.py` shows that a frozen member is taken for silent.
 
+The 10 s now count from the signal, with two looks at least, since a silent member has had the time of the drain to come back too. The fixed waits are then 10.5 s in all, where they were 14 s.
+
 The first test allowed 18 s from the signal to the exit, and failed at a load of 400 on 32 cores. The fixed waits alone take 14 s: 2 s for other machines' signals, 10 s, and the last look.
 That left 4 s for the drain, which is real work, and includes an election if the frozen member led. The test now counts from the end of the drain.

@@ -5,6 +5,7 @@
 #include "base/hash.hpp"
 #include "cli/display.hpp"
 #include "cluster/client/gateway_client.hpp"
+#include "cluster/farewell.hpp"
 #include "cluster/folders/ending_file.hpp"
 #include "cluster/machine_roles.hpp"
 #include "cluster/node_machine.hpp"
@@ -74,9 +75,12 @@ class Node {
         return std::nullopt;
       }
       NodeMachine::Outcome outcome = std::visit([this](const auto& task) { return perform(task); }, step.task);
-      const NodeMachine::Roles roles{
-          cluster::read_ending(roles_.data().ending()), roles_.any_worker_runs(), is_draining_ && roles_.drain_store(),
-          cluster::does_coordinator_answer(roles_.data().ending()), cluster::do_roles_ask(roles_.data().ending())};
+      const NodeMachine::Roles roles{.ending = cluster::read_ending(roles_.data().ending()),
+                                     .any_worker_runs = roles_.any_worker_runs(),
+                                     .store_has_left = is_draining_ && roles_.drain_store(),
+                                     .hear_coordinator = cluster::does_coordinator_answer(roles_.data().ending()),
+                                     .are_asking = cluster::do_roles_ask(roles_.data().ending()),
+                                     .farewell = is_led_ ? protocol::Ending{} : farewell_.read()};
       step = machine.handle(std::chrono::steady_clock::now(), std::move(outcome), roles);
       carry_out(step);
     }
@@ -98,6 +102,7 @@ class Node {
     if (step.marks_run_as_begun && !std::exchange(has_marked_, true)) mark_run_as_begun();
     if (step.sees_run_go_on) snapshots_.note_that_run_goes_on(status_);
     if (step.obeyed_stop != 0) remember_stop(step.obeyed_stop);
+    if (step.farewell) farewell_.write(*step.farewell);
     std::ranges::for_each(step.notices, notify_);
     if (!step.drains_roles) return;
     is_draining_ = true;
@@ -106,11 +111,13 @@ class Node {
     roles_.drain_workers();
   }
 
-  NodeMachine::Outcome perform(NodeMachine::Wait wait) {
-    const bool is_signalled = signals_.wait_for_interrupt(wait.length).has_value();
-    is_leaving_ |= is_signalled;
-    return NodeMachine::Waited{is_signalled};
+  bool is_signalled(Duration wait) {
+    const bool has_come = signals_.wait_for_interrupt(wait).has_value();
+    is_leaving_ |= has_come;
+    return has_come;
   }
+
+  NodeMachine::Outcome perform(NodeMachine::Wait wait) { return NodeMachine::Waited{is_signalled(wait.length)}; }
 
   NodeMachine::Outcome perform(NodeMachine::Poll) { return NodeMachine::Polled{poll_status()}; }
 
@@ -121,7 +128,7 @@ class Node {
       const std::optional<cluster::RunStatus> status = gateway_.brief_status(kLastPollTimeout);
       if (!status || !status->leader) break;
       const auto answer = gateway_.post(path, NodeMachine::kPollTimeout).status;
-      if (answer == 200 || answer == 409) return NodeMachine::Departed{answer == 409};
+      if (answer == 200 || answer == 409) return NodeMachine::Departed{answer == 409, answer == 200};
     }
     return NodeMachine::Departed{};
   }
@@ -131,29 +138,13 @@ class Node {
   }
 
   NodeMachine::Outcome perform(NodeMachine::Snapshot snapshot) {
-    NodeMachine::Snapshotted outcome;
     const protocol::Ending awaited = cluster::read_ending(roles_.data().ending());
     const auto is_undone = [&] {
       return is_end_undone(snapshot.saved_tick, awaited.is_over() ? awaited.stop : status_.stop_id);
     };
-    // A first signal leaves it the grace, as it would have if that signal had ended the run.
-    Instant deadline = Instant::max();
-    const auto waits = [&](Duration wait) {
-      if (!snapshot.heeds_signals) {
-        std::this_thread::sleep_for(wait);
-      } else if (signals_.wait_for_interrupt(wait)) {
-        const bool is_first = !std::exchange(outcome.is_signalled, true) && !is_leaving_;
-        deadline = std::chrono::steady_clock::now() + cluster::from_seconds(is_first ? node_.grace_s : 0);
-        if (is_first) notify_("this machine stops once the final snapshot is written");
-      }
-      return std::chrono::steady_clock::now() >= deadline;
-    };
-    outcome.is_there = snapshots_.conclude({snapshot.saved_tick, snapshot.patience, run_name()}, waits, is_undone);
-    // Another writer may still be reading the run through this machine.
-    if (outcome.is_signalled && !waits(0s))
-      waits(std::min(NodeMachine::kPollEvery, deadline - std::chrono::steady_clock::now()));
-    is_leaving_ |= outcome.is_signalled;
-    return outcome;
+    const std::optional<bool> is_there = snapshots_.conclude({snapshot.saved_tick, snapshot.patience, run_name()},
+                                                             std::bind_front(&Node::is_signalled, this), is_undone);
+    return NodeMachine::Snapshotted{.is_there = is_there.value_or(false), .is_signalled = !is_there};
   }
 
   NodeMachine::Outcome perform(NodeMachine::StepDown) {
@@ -174,6 +165,7 @@ class Node {
   /// Every machine polls continually, so none asks for the list of workers, which grows with the cluster.
   std::optional<cluster::RunStatus> poll_status() {
     auto status = gateway_.brief_status(NodeMachine::kPollTimeout);
+    is_led_ = status && status->leader;
     if (!status) return status;
     if (std::exchange(status_, *status).gateway_build != status->gateway_build) warn_of_other_build();
     display_.show(*status);
@@ -214,9 +206,11 @@ class Node {
   cluster::GatewayClient gateway_;
   cluster::MachineRoles roles_;
   data::SnapshotSeries snapshots_;
+  const cluster::Farewell farewell_{cluster_.folder, last_tick_};
   const bool store_was_empty_ = !os::read_file(roles_.data().store() / protocol::kWitnessFile);
   /// The last that a gateway has given.
   cluster::RunStatus status_;
+  bool is_led_ = false;
   bool has_marked_ = false;
   bool is_draining_ = false;
   bool is_leaving_ = false;

@@ -72,7 +72,8 @@ class Up {
     if (up_.json) printer_.emplace(gateways_, status_);
     cluster_.start_workers();
     while (true) {
-      if (const auto signal = signals_.wait_for_interrupt(kPollEvery)) return interrupt(*signal);
+      if (!signal_) is_hurried(kPollEvery);
+      if (signal_) return interrupt(*signal_);
       if (printer_ && printer_->reader_is_gone()) return interrupt(SIGPIPE);
       cluster_.serve_scale_request();
       refresh();
@@ -84,6 +85,17 @@ class Up {
   }
 
  private:
+  /// Waits for a signal. The first, whenever it comes, lets the run be saved and its snapshot be written. Only a second
+  /// cuts that short.
+  bool is_hurried(Duration wait = 0s) {
+    if (is_hurried_) return true;
+    if (const auto signal = signals_.wait_for_interrupt(wait)) {
+      is_hurried_ = signal_.has_value();
+      signal_ = signal_.value_or(*signal);
+    }
+    return is_hurried_;
+  }
+
   bool has_past() const { return cluster_.resumes() || !cluster::superseded_in(up_.dir).empty(); }
 
   cluster::UpArguments amend() {
@@ -138,9 +150,9 @@ class Up {
     }
     const bool has_snapshot = leave_snapshot();
     // The run may have been resumed while that was written.
-    if (!is_snapshot_interrupted_ && !up_.snapshots.folder.empty()) refresh(kShutdownTimeout);
+    if (!is_hurried_ && owes_snapshot()) refresh(kShutdownTimeout);
     if (status_.goes_on()) return std::nullopt;
-    if (!status_.stopped() && up_.stay && !is_snapshot_interrupted_) return std::nullopt;
+    if (!status_.stopped() && up_.stay) return std::nullopt;
     if (has_unprinted_records()) return await_reader();
     if (!status_.finished()) say_how_to_resume();
     signals_.wait(kLinger);
@@ -151,9 +163,8 @@ class Up {
   bool leave_snapshot() {
     // It may still lack the tick and the inputs that it is to start from.
     if (!has_begun_ && status_.saved_tick == kNoTick) return true;
-    return snapshots_.conclude({.saved_tick = status_.saved_tick, .run = status_.run}, [this](Duration wait) {
-      return is_snapshot_interrupted_ |= signals_.wait(wait).has_value();
-    });
+    const data::SnapshotSeries::End end{.saved_tick = status_.saved_tick, .run = status_.run};
+    return snapshots_.conclude(end, [this](Duration wait) { return is_hurried(wait); }).value_or(false);
   }
 
   bool has_unprinted_records() const {
@@ -183,11 +194,12 @@ class Up {
 
   bool owes_snapshot() const { return !up_.snapshots.folder.empty(); }
 
-  bool is_worth_stopping(bool has_answered) const {
-    if (status_.finished()) return false;
-    // The last tick may be saved, with the stores' word on its copies still to come.
-    const bool is_under_way = status_.state == "running" || status_.state == "finished";
-    return (has_answered && is_under_way) || (has_begun_ && !status_.alarmed() && owes_snapshot());
+  /// Whatever holds the run up may be over in a moment, so its state does not say whether it can be saved.
+  bool has_anything_to_save() const {
+    if (!has_begun_ || status_.finished() || status_.alarmed()) return false;
+    const bool is_pausing = status_.is(protocol::HaltReason::Kind::requested) && !status_.at_rest;
+    const bool stands_still = status_.state == "starting" || (status_.state == "halted" && !is_pausing);
+    return owes_snapshot() || !stands_still || status_.saved_tick < status_.present_tick;
   }
 
   /// Unlike a save, a stop leaves no published tick unsaved, which the next build would have to reproduce.
@@ -209,10 +221,10 @@ class Up {
 
   /// Handles a signal. It reads the status again first, because a short run can start and finish between two polls.
   int interrupt(int signal) {
-    if (is_worth_stopping(refresh(kShutdownTimeout))) {
+    refresh(kShutdownTimeout);
+    if (has_anything_to_save()) {
       display_.notify("saving before it stops");
-      stop_the_run(owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop,
-                   [this] { return signals_.wait(0s).has_value(); });
+      stop_the_run(owes_snapshot() ? kTimeToStopForSnapshot : kTimeToStop, [this] { return is_hurried(); });
     }
     const bool is_saved = status_.stopped() || status_.finished();
     if (!is_saved && owes_snapshot())
@@ -223,7 +235,7 @@ class Up {
       return 128 + signal;
     }
     while (has_unprinted_records()) {
-      if (!printer_->reader_is_gone() && !reader_has_stalled(kShutdownTimeout) && !signals_.wait(kPollEvery)) continue;
+      if (!printer_->reader_is_gone() && !reader_has_stalled(kShutdownTimeout) && !is_hurried(kPollEvery)) continue;
       say_what_is_unprinted();
       return 128 + signal;
     }
@@ -253,7 +265,9 @@ class Up {
   const Tick last_tick_;
   cluster::RunStatus status_;
   bool has_begun_ = false;
-  bool is_snapshot_interrupted_ = false;
+  /// The first, and whether another has followed it.
+  std::optional<int> signal_;
+  bool is_hurried_ = false;
   /// What had been printed when the reader was last seen to get on, after the run's end.
   std::optional<Tick> printed_;
   Instant printed_at_;

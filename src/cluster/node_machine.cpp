@@ -25,6 +25,7 @@ constexpr Duration kBetweenLooks = 200ms;
 /// On slow disks each look at etcd takes seconds, and so do those. It takes this many before it gives up, within its
 /// grace.
 constexpr u32 kLooksToStepDown = 10;
+constexpr u32 kLooksAtSilence = 2;
 
 /// A run that has not begun may still lack the tick and the inputs that it is to start from.
 bool leaves_snapshot(const Ending& ending) {
@@ -42,6 +43,10 @@ NodeMachine::Step NodeMachine::handle(Instant now, Outcome outcome, const Roles&
   roles_ = roles;
   const auto dispatch = [this](auto& phase, const auto& event) -> Task {
     if constexpr (requires { event.status; }) status_ = event.status.value_or(status_);
+    if constexpr (requires { event.is_signalled; }) {
+      is_hurried_ |= event.is_signalled && signalled_at_.has_value();
+      if (event.is_signalled && !signalled_at_) signalled_at_ = now_;
+    }
     if constexpr (requires { this->handle(phase, event); })
       return this->handle(phase, event);
     else
@@ -54,7 +59,8 @@ NodeMachine::Step NodeMachine::handle(Instant now, Outcome outcome, const Roles&
 /// A gateway that hears no leader knows less than this machine's roles may have heard.
 Ending NodeMachine::ending_by(bool is_answered) const {
   const bool has_ended = status_.stopped() || status_.ending == Ending::Kind::finished;
-  if (!is_answered || !(status_.leader || has_ended)) return roles_.ending;
+  if (!is_answered || !(status_.leader || has_ended))
+    return !roles_.ending.is_over() && ends_this_launch(roles_.farewell) ? roles_.farewell : roles_.ending;
   return {.kind = status_.ending,
           .saved_tick = status_.saved_tick,
           .stop = status_.stopped() ? status_.stop_id : 0,
@@ -74,22 +80,24 @@ Task NodeMachine::exit_for(u64 stop) {
   return Exit{has_failed_ ? kEndedBadly : 0};
 }
 
+Task NodeMachine::await_snapshot(const Ending& ending) const {
+  if (!signalled_at_) return Snapshot{ending.saved_tick};
+  return Snapshot{ending.saved_tick, std::max(*signalled_at_ + options_.grace - now_, kLinger)};
+}
+
 // ---- Watching ----
 
 Task NodeMachine::handle(Watching&, const Waited& waited) {
-  if (!waited.is_signalled) return options_.polls_gateways ? Poll{} : watch(false);
-  if (status_.finished() && !options_.stays) return exit_for(0);
-  say("draining this machine's workers");
-  step_.excuses_roles = false;
-  phase_ = Leaving{};
-  return options_.polls_gateways ? Poll{} : begin_to_drain();
+  if (waited.is_signalled) return leave();
+  return options_.polls_gateways ? Poll{} : watch(false);
 }
 
 Task NodeMachine::handle(Watching&, const Polled& polled) { return watch(polled.status.has_value()); }
 
 Task NodeMachine::watch(bool is_answered) {
   if (is_answered && status_.leader) feels_alone_at_ = now_ + kAloneAfter;
-  if (feels_alone_at_ && now_ >= *feels_alone_at_ && !roles_.ending.is_over()) {
+  const Ending ending = ending_by(is_answered);
+  if (feels_alone_at_ && now_ >= *feels_alone_at_ && !ending.is_over()) {
     feels_alone_at_.reset();
     say("no gateway tells of a leader, so this machine waits; if the run has ended meanwhile, send it SIGTERM");
   }
@@ -97,20 +105,18 @@ Task NodeMachine::watch(bool is_answered) {
   const bool is_led_on =
       is_answered && status_.leader && status_.intent != "stop" && status_.leavers < Ending::Leavers::all;
   step_.excuses_roles = is_led_on && (status_.generation > 0 || !options_.remembers_run);
-  const Ending ending = ending_by(is_answered);
   const bool is_stopped = ending.kind == Ending::Kind::stopped;
   step_.marks_run_as_begun = status_.generation > 0 || ending.has_begun;
   if (is_stopped && options_.outlasts_stops)
     return leaves_snapshot(ending) ? Task(Snapshot{ending.saved_tick}) : Wait{kPollEvery};
-  if (ends_this_launch(ending))
-    return linger(ending, Duration::max(), is_stopped ? std::optional(ending.stop) : std::nullopt);
+  if (ends_this_launch(ending)) return linger(ending, is_stopped ? std::optional(ending.stop) : std::nullopt);
 
   step_.sees_run_go_on = (is_answered && status_.goes_on()) ||
                          (!options_.polls_gateways && ending.kind == Ending::Kind::goes_on && ending.has_begun);
   if (ending.kind == Ending::Kind::finished) return Snapshot{ending.saved_tick};
   // Those that leave wait for the snapshot, whether or not its writers leave too.
   if (ending.leavers == Ending::Leavers::everybody && options_.coordinates && leaves_snapshot(ending))
-    return Snapshot{.saved_tick = ending.saved_tick, .patience = options_.grace, .heeds_signals = false};
+    return Snapshot{ending.saved_tick, options_.grace};
   // It has exited for that stop once, and has been started again. The leader has not lifted the stop by itself, since
   // some machine has missed it and still has its old workers. One that is still lingering is let go first.
   if (is_stopped && now_ >= may_lift_at_) return Lift{ending.stop};
@@ -118,8 +124,7 @@ Task NodeMachine::watch(bool is_answered) {
 }
 
 Task NodeMachine::handle(Watching&, const Snapshotted& snapshot) {
-  has_failed_ = !snapshot.is_there;
-  return snapshot.is_signalled ? exit_for(0) : Wait{kPollEvery};
+  return snapshot.is_signalled ? leave() : Wait{kPollEvery};
 }
 
 Task NodeMachine::handle(Watching&, const Lifted& lifted) {
@@ -129,6 +134,13 @@ Task NodeMachine::handle(Watching&, const Lifted& lifted) {
 }
 
 // ---- Leaving and draining ----
+
+Task NodeMachine::leave() {
+  say("draining this machine's workers");
+  step_.excuses_roles = false;
+  phase_ = Leaving{};
+  return options_.polls_gateways ? Poll{} : begin_to_drain();
+}
 
 Task NodeMachine::handle(Leaving&, const Polled&) { return begin_to_drain(); }
 
@@ -163,8 +175,7 @@ Task NodeMachine::review_drain(Draining& draining, bool is_answered, bool is_qui
   const bool is_spared =
       ending.leavers == Ending::Leavers::all_and_saved && roles_.store_has_left && have_all_signals_come;
   if (ends_this_launch(ending)) step_.obeyed_stop = ending.stop;
-  if (ends_this_launch(ending) || ending.leavers == Ending::Leavers::everybody || is_spared)
-    return linger(ending, std::max(draining.began + options_.grace - now_, kLinger));
+  if (ends_this_launch(ending) || ending.leavers == Ending::Leavers::everybody || is_spared) return linger(ending);
   // The silence of a store that stands still shows nothing about the coordinators.
   if (roles_.hear_coordinator || (!roles_.are_asking && !roles_.store_has_left)) draining.last_answer = now_;
   if (ending.leavers >= Ending::Leavers::all || is_quiet) return go_on_draining(draining);
@@ -175,8 +186,13 @@ Task NodeMachine::review_drain(Draining& draining, bool is_answered, bool is_qui
   }
   // Only a leader can tell that the others do not need this machine for a save. A store waits for one by itself.
   const bool may_go = have_all_signals_come && (options_.has_store || (is_answered && status_.leader));
-  return may_go && is_drained() ? end_drain(draining) : go_on_draining(draining);
+  if (!may_go || !is_drained()) return go_on_draining(draining);
+  // No machine that stays may be a writer.
+  const bool owes_snapshot = options_.coordinates && ending.kind == Ending::Kind::finished && leaves_snapshot(ending);
+  return owes_snapshot ? await_snapshot(ending) : end_drain(draining);
 }
+
+Task NodeMachine::handle(Draining& draining, const Snapshotted&) { return end_drain(draining); }
 
 bool NodeMachine::is_drained() const {
   // The status lists a worker that has just died as one that stays, so the whole run may be on its way out.
@@ -187,7 +203,7 @@ bool NodeMachine::is_drained() const {
 
 Task NodeMachine::end_drain(const Draining& draining) {
   if (is_drained()) {
-    phase_ = SteppingDown{now_ + kTimeToStepDown, draining.began + options_.grace};
+    phase_ = SteppingDown{now_ + kTimeToStepDown, draining.began};
     return StepDown{};
   }
   say(fmt::format("this machine stops without having drained{}{}",
@@ -204,9 +220,12 @@ Task NodeMachine::handle(SteppingDown& stepping, const SteppedDown& look) {
     return Exit{0};
   }
   stepping.obstacle = *look.obstacle;
-  const bool has_looks_left =
-      ++stepping.looks < kLooksToStepDown && !look.is_etcd_silent && now_ < stepping.end_of_grace;
-  return has_looks_left || now_ < stepping.deadline ? Wait{kBetweenLooks} : give_up(stepping);
+  const Duration spent = now_ - stepping.drain_began;
+  // A silent member has had the time of the drain to come back, too.
+  const bool goes_on =
+      look.is_etcd_silent ? ++stepping.looks < kLooksAtSilence || spent < kTimeToStepDown
+                          : (++stepping.looks < kLooksToStepDown && spent < options_.grace) || now_ < stepping.deadline;
+  return goes_on ? Wait{kBetweenLooks} : give_up(stepping);
 }
 
 Task NodeMachine::handle(SteppingDown& stepping, const Waited& waited) {
@@ -220,23 +239,32 @@ Task NodeMachine::give_up(const SteppingDown& stepping) {
 
 // ---- Lingering ----
 
-Task NodeMachine::linger(const Ending& ending, Duration patience, std::optional<u64> stop) {
+Task NodeMachine::linger(const Ending& ending, std::optional<u64> stop) {
   if (!ends_this_launch(ending) && is_disk_needed())
     say("too few machines stay to take over this one's chunks; keep its disk");
   say(fmt::format("the run is saved through tick {}; this machine stops", ending.saved_tick));
-  phase_ = Lingering{stop};
+  phase_ = Lingering{ending, stop, now_ + kLinger};
   has_failed_ = ending.is_over() && ending.is_alarmed;
   if (has_failed_) say("an alarm has halted the run, so later ticks are not saved; keep its disk");
-  return leaves_snapshot(ending) ? Task(Snapshot{ending.saved_tick, patience}) : Wait{kLinger};
+  return leaves_snapshot(ending) ? await_snapshot(ending) : Wait{kLinger};
 }
 
 Task NodeMachine::handle(Lingering& lingering, const Snapshotted& snapshot) {
   has_failed_ = !snapshot.is_there;
-  return snapshot.is_signalled ? exit_for(lingering.stop.value_or(0)) : Wait{kLinger};
+  if (is_hurried_) return exit_for(lingering.stop.value_or(0));
+  lingering.until = now_ + kLinger;
+  if (!snapshot.is_signalled) return Wait{kLinger};
+  say("this machine stops once the final snapshot is written");
+  return await_snapshot(lingering.ending);
 }
 
 Task NodeMachine::handle(Lingering& lingering, const Waited& waited) {
-  if (waited.is_signalled || !lingering.stop) return exit_for(lingering.stop.value_or(0));
+  if (waited.is_signalled && !is_hurried_) {
+    say("this machine stops once the others have heard of the end");
+    return Wait{std::max(lingering.until - now_, Duration{})};
+  }
+  if (lingering.ending.kind == Ending::Kind::finished && options_.polls_gateways) step_.farewell = lingering.ending;
+  if (is_hurried_ || !lingering.stop) return exit_for(lingering.stop.value_or(0));
   return options_.polls_gateways ? Poll{} : end_lingering(*lingering.stop, false);
 }
 
@@ -247,6 +275,7 @@ Task NodeMachine::handle(Lingering& lingering, const Polled& polled) {
 /// Without an answer, the others have gone already.
 Task NodeMachine::handle(Lingering& lingering, const Departed& departed) {
   const u64 stop = lingering.stop.value_or(0);
+  if (departed.is_confirmed && stop != 0) step_.farewell = lingering.ending;
   return departed.is_refused ? go_on() : exit_for(stop != 0 ? stop : status_.stop_id);
 }
 
@@ -258,6 +287,7 @@ Task NodeMachine::end_lingering(u64 stop, bool is_led) {
 }
 
 Task NodeMachine::go_on() {
+  if (signalled_at_) return leave();
   say("the run has been resumed, so this machine goes on");
   phase_ = Watching{};
   return Wait{kPollEvery};

@@ -7,6 +7,9 @@
 //     Lingering <----------------------------+
 //      |
 //     exit
+//
+// A first signal never cuts short what the machine owes the others, whenever it comes. A machine that is watching
+// begins to drain, and one that lingers does so to the end. Only a second signal makes it exit sooner.
 #pragma once
 
 #include "cluster/client/run_status.hpp"
@@ -62,14 +65,13 @@ class NodeMachine {
   };
   struct Departed {
     bool is_refused = false;
+    bool is_confirmed = false;
   };
-  /// Writes or awaits the run's last snapshot, if it is to have one.
+  /// Writes or awaits the run's last snapshot, if it is to have one. A signal cuts the wait short, but not the writing.
   struct Snapshot {
     Tick saved_tick = kNoTick;
     /// For how long it waits if no machine is seen to write it.
     Duration patience = Duration::max();
-    /// If not, a signal is left for the next task.
-    bool heeds_signals = true;
   };
   struct Snapshotted {
     bool is_there = true;
@@ -95,6 +97,8 @@ class NodeMachine {
     bool store_has_left = false;
     bool hear_coordinator = false;
     bool are_asking = true;
+    /// The `farewell` of another machine, if they share a folder.
+    protocol::Ending farewell;
   };
 
   /// All else is done before the task, in this order.
@@ -108,6 +112,8 @@ class NodeMachine {
     u64 obeyed_stop = 0;
     std::vector<std::string> notices;
     bool drains_roles = false;
+    /// An end that nothing can undo. It is to be left where machines that were away may find it.
+    std::optional<protocol::Ending> farewell;
     Task task = Wait{kPollEvery};
   };
 
@@ -134,14 +140,16 @@ class NodeMachine {
   /// It has no tiles and no chunks, and waits to see the others go on without its coordinator and its member of etcd.
   struct SteppingDown {
     Instant deadline;
-    Instant end_of_grace;
+    Instant drain_began;
     u32 looks = 0;
     std::string obstacle;
   };
   /// The run is over. The roles stay for its snapshot, and until the other machines have had the chance to learn of it.
   struct Lingering {
+    protocol::Ending ending;
     /// Set if it is to go on in case that stop is lifted meanwhile.
     std::optional<u64> stop;
+    Instant until;
   };
   using Phase = std::variant<Watching, Leaving, Draining, SteppingDown, Lingering>;
 
@@ -152,6 +160,7 @@ class NodeMachine {
   Task handle(Leaving& leaving, const Polled& polled);
   Task handle(Draining& draining, const Waited& waited);
   Task handle(Draining& draining, const Polled& polled);
+  Task handle(Draining& draining, const Snapshotted& snapshot);
   Task handle(SteppingDown& stepping, const SteppedDown& look);
   Task handle(SteppingDown& stepping, const Waited& waited);
   Task handle(Lingering& lingering, const Snapshotted& snapshot);
@@ -160,14 +169,16 @@ class NodeMachine {
   Task handle(Lingering& lingering, const Departed& departed);
 
   Task watch(bool is_answered);
+  Task leave();
   Task begin_to_drain();
   Task go_on_draining(const Draining& draining);
   Task review_drain(Draining& draining, bool is_answered, bool is_quiet);
   Task end_drain(const Draining& draining);
   Task give_up(const SteppingDown& stepping);
-  Task linger(const protocol::Ending& ending, Duration patience, std::optional<u64> stop = {});
+  Task linger(const protocol::Ending& ending, std::optional<u64> stop = {});
   Task end_lingering(u64 stop, bool is_led);
   Task go_on();
+  Task await_snapshot(const protocol::Ending& ending) const;
   Task exit_for(u64 stop);
   void say(std::string notice) { step_.notices.push_back(std::move(notice)); }
 
@@ -183,6 +194,9 @@ class NodeMachine {
   RunStatus status_;
   /// When it will say that it knows of no leader, if it has known one.
   std::optional<Instant> feels_alone_at_;
+  /// When the first signal came, and whether another has followed it.
+  std::optional<Instant> signalled_at_;
+  bool is_hurried_ = false;
   bool has_failed_ = false;
   bool said_it_cannot_lift_ = false;
   /// These three are of the call that is under way.

@@ -111,10 +111,25 @@ def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machine
 
     # As if it had been cut off before the stop.
     (cluster.data(4) / "ending").unlink()
+    (cluster.cluster / "ended").unlink(missing_ok=True)
     signal_machine(cluster, 4, signal.SIGCONT)
     cluster.start(0, 1, 2, 3)
     cluster.await_tick(stopped + 10)
     assert [node.poll() for number, node in cluster.nodes.items() if number != 4] == [None] * 4
+
+
+@pytest.mark.parametrize("ending", ["last tick", "stop"])
+def test_a_node_that_was_frozen_until_the_others_had_gone_exits(machines, endless, ending):
+    cluster = machines(endless, 5, tick_ms=100, threads=1, ticks=60 if ending == "last tick" else None)
+    cluster.start(*range(5))
+    cluster.await_workers(5)
+    cluster.await_tick(5)
+    signal_machine(cluster, 4, signal.SIGSTOP)
+    if ending == "stop":
+        cluster.order("stop")
+    cluster.await_exit(0, 1, 2, 3)
+    signal_machine(cluster, 4, signal.SIGCONT)
+    cluster.await_exit(4)
 
 
 @pytest.mark.parametrize("gateway_answers", [True, False])
@@ -178,6 +193,8 @@ def test_a_node_that_is_restarted_just_after_a_stop_does_not_undo_it(machines, e
     eventually("the others to see it", lambda: all("this machine stops" in cluster.said(each) for each in range(3)))
     cluster.nodes[3].terminate()
     cluster.nodes[3].send_signal(signal.SIGCONT)
+    eventually("its answer", lambda: "stops once" in cluster.said(3) or cluster.nodes[3].poll() is not None)
+    cluster.nodes[3].terminate()  # Only a second signal cuts its lingering short.
     cluster.nodes[3].wait(TIMEOUT_S)
     cluster.start(3)
     eventually("the gateway's node to decide", lambda: "goes on" in cluster.said(0) or cluster.nodes[0].poll() == 0)

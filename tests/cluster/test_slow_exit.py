@@ -9,7 +9,7 @@ from test_etcd_members import freeze
 from test_etcd_votes import await_seated
 from test_other_users import states_of
 
-# It gives up with the first look that ends after 10 s. Each waits 2.5 s for the silent member.
+# It gives up with the first look that ends 10 s after its signal. Each waits 2.5 s for the silent member.
 TEN_LOOKS_S = 25
 
 

@@ -1,6 +1,7 @@
 """Runs that keep step with the clock. With an hour for each tick, whatever waited for the next would time out."""
 
 import io
+import re
 import signal
 
 import numpy as np
@@ -32,6 +33,12 @@ def test_sigterm_saves_the_tick_and_the_run_goes_on_from_it(up, tmp_path):
         cluster.up.send_signal(signal.SIGTERM)
         assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGTERM
         assert "resumes after tick 0" in cluster.complaints()
+    cluster = start_slowly(up, tmp_path, tick_ms=5000, checkpoint_every=0)
+    unsaved = cluster.await_tick(1)
+    assert unsaved["saved_tick"] == 0
+    cluster.up.send_signal(signal.SIGTERM)
+    assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGTERM
+    assert int(re.findall(r"resumes after tick (\d+)", cluster.complaints())[-1]) >= unsaved["tick"]
     records = start_slowly(up, tmp_path, tick_ms=20).stream(2)
     assert [record["generation"] > 1 for record in records] == [False, True, True]
     assert not any(record["replay"] for record in records)

@@ -27,7 +27,11 @@ bool is_snapshot(const Path& folder) {
 }
 
 boost::json::object describe_file(std::string_view contents) {
-  return {{"bytes", contents.size()}, {"xxh3", fmt::format("{:016x}", hash_text(contents))}};
+  return describe_file(contents.size(), hash_text(contents));
+}
+
+boost::json::object describe_file(u64 bytes, u64 hash) {
+  return {{"bytes", bytes}, {"xxh3", fmt::format("{:016x}", hash)}};
 }
 
 void write_index(const Path& folder, boost::json::object index) {

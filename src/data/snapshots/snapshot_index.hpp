@@ -20,6 +20,7 @@ bool is_snapshot(const Path& folder);
 
 /// A file's entry among the index's `files`.
 boost::json::object describe_file(std::string_view contents);
+boost::json::object describe_file(u64 bytes, u64 hash);
 
 void write_index(const Path& folder, boost::json::object index);
 /// Throws a UserError that names the file if it is missing, damaged, or of another format.

@@ -5,7 +5,6 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
-#include <future>
 #include <ranges>
 #include <set>
 
@@ -27,11 +26,22 @@ namespace fs = std::filesystem;
 constexpr const char* kHasTakenInput = "it has taken an input since the last one";
 constexpr const char* kHasGoneOn = "the run has gone on, so that end leaves no final snapshot";
 constexpr const char* kDraft = "unfinished";
+/// That of os::FolderLock. Its time is that of the last sign of life.
+constexpr const char* kLock = "lock";
 constexpr Duration kTendEvery = 1s;
 constexpr Duration kStatusTimeout = 5s;
 constexpr std::size_t kMostProblemBytes = 600;
 constexpr std::size_t kSnapshotsKept = 2;
-/// For the last snapshot to get any further. A network's file system may hide a change for a minute.
+/// A snapshot has to fetch about this many records itself, besides those of the last few seconds.
+constexpr Tick kRecordsNotKept = 1024;
+/// The folder is locked while they are fetched.
+constexpr Duration kFetchRecordsFor = 1s;
+constexpr Duration kRecordsTimeout = 5s;
+constexpr Duration kKeepRecordsAgainAfter = 30s;
+constexpr Duration kShowLifeEvery = 500ms;
+constexpr Duration kLifeTimeout = 2s;
+constexpr Duration kLookEvery = 20ms;
+/// For a sign that the last snapshot is being written. A network's file system may hide a change for a minute.
 constexpr Duration kPatience = 90s;
 
 /// The earliest possible time if it is not there.
@@ -155,27 +165,33 @@ void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& 
   const bool has_past =
       !run.superseded.empty() || changed_at(links.own(SnapshotLinks::kLatest)) != fs::file_time_type::min();
   Instant due = every > 0s ? std::chrono::steady_clock::now() + (has_past ? 0s : every) : Instant::max();
+  Instant records_due = Instant::min();
   std::string problem;
+  for (const std::string& superseded : run.superseded) records_.remove(superseded);
   while (supervisor::sleep_for(std::min(due - std::chrono::steady_clock::now(), kTendEvery), stop)) {
     // The folder may be mounted at any time. The status is read after the links, since the run may just have ended.
     const std::vector<Path> ends = links.false_ends(run);
     // An amended run owes another as soon as it is no longer behind the one that it supersedes.
     const bool is_behind = every > 0s && problem.empty() && links.tick_of(SnapshotLinks::kLatest) < run.superseded_tick;
-    const bool needs_status = !ends.empty() || run.replicas > 1 || is_behind;
     bool has_caught_up = false;
-    if (const auto status = needs_status ? gateway.brief_status(kTendEvery) : std::nullopt) {
+    if (const auto status = gateway.brief_status(kTendEvery)) {
       has_caught_up = is_behind && status->saved_tick >= run.superseded_tick;
       if (status->goes_on()) remove_links(ends);
       if (remove_withdrawn(*status) && every > 0s) due = std::chrono::steady_clock::now();
+      if (status->goes_on() && std::chrono::steady_clock::now() >= records_due)
+        records_due = keep_records(*status, stop);
     }
     const bool is_due = has_caught_up || std::chrono::steady_clock::now() >= due;
     if (is_due) {
       // Another machine may have written one meanwhile.
       const auto now = std::chrono::file_clock::now();
       const auto written = has_caught_up ? now - every : changed_at(links.own(SnapshotLinks::kLatest));
-      const Duration left = std::clamp(written, now - every, now) + every - now;
+      Duration left = std::clamp(written, now - every, now) + every - now;
       try {
-        if (left > 0s || write(std::nullopt, stop)) problem.clear();
+        if (left > 0s || write(std::nullopt, stop))
+          problem.clear();
+        else
+          left = std::min(every, kTendEvery);  // Whoever has the folder may not be writing one.
       } catch (const std::exception& error) {
         problem = error.what();
         if (!stop.stop_requested()) notify_("a snapshot has failed, and the run goes on: " + problem);
@@ -183,6 +199,37 @@ void SnapshotSeries::tend(const cluster::RunStatus& run, const std::stop_token& 
       due = std::chrono::steady_clock::now() + (left > 0s ? left : every);
     }
     if (is_due || !problem.empty()) tell_gateways(problem, stop);
+  }
+}
+
+Instant SnapshotSeries::keep_records(const cluster::RunStatus& status, const std::stop_token& stop) try {
+  if (status.saved_tick < records_.last_tick() + kRecordsNotKept) return Instant::min();
+  const os::FolderLock lock(os::create_writable_folder(options_.folder));
+  std::vector<net::HttpServer> gateways = gateways_;
+  for (net::HttpServer& gateway : gateways) gateway.run = status.run;
+  Instant deadline = Instant::max();
+  GatewaySource source(gateways, scenario_,
+                       [&] { return stop.stop_requested() || std::chrono::steady_clock::now() > deadline; });
+  records_.open(status.run, status.superseded.empty() ? status.origin_tick : kNoTick, stop);
+  deadline = std::chrono::steady_clock::now() + kRecordsTimeout;
+  records_.extend(source, status.saved_tick, std::chrono::steady_clock::now() + kFetchRecordsFor);
+  return Instant::min();
+} catch (const os::FolderInUse&) {
+  return Instant::min();
+} catch (const std::exception&) {
+  // If the cause lasts, the next snapshot names it.
+  return std::chrono::steady_clock::now() + kKeepRecordsAgainAfter;
+}
+
+void SnapshotSeries::show_life(const std::stop_token& stop) {
+  const auto answers = [&](const net::HttpServer& gateway) {
+    return net::HttpClient(gateway).get("/v1/status?workers=false", kLifeTimeout, stop).status == 200;
+  };
+  while (supervisor::sleep_for(kShowLifeEvery, stop)) {
+    if (std::ranges::none_of(gateways_, answers)) continue;
+    is_being_written_ = true;
+    std::error_code ignored;
+    fs::last_write_time(options_.folder / kLock, std::chrono::file_clock::now(), ignored);
   }
 }
 
@@ -200,6 +247,7 @@ bool SnapshotSeries::write(std::optional<End> end, const std::stop_token& stop) 
   } catch (const os::FolderInUse&) {
     return false;
   }
+  const auto pulse = end ? std::jthread([this](const std::stop_token& done) { show_life(done); }) : std::jthread();
   GatewaySource source(gateways_, scenario_, [&] { return stop.stop_requested(); });
   protocol::Excerpt newest = source.excerpt(protocol::kAnyTick);
   if (end && (newest.checkpoint ? newest.checkpoint->tick : kNoTick) < end->saved_tick) return false;
@@ -210,10 +258,19 @@ bool SnapshotSeries::write(std::optional<End> end, const std::stop_token& stop) 
     reservation.emplace(links);
     newest = source.excerpt(protocol::kAnyTick);
   }
-  if (!is_sound(folder / name_of(newest, scenario_))) {
+  std::error_code absent;
+  const bool is_just_written =
+      end && has_gone_on_ && fs::read_symlink(links.own(SnapshotLinks::kFinal), absent) == name_of(newest, scenario_);
+  if (!is_just_written && !is_sound(folder / name_of(newest, scenario_))) {
+    const auto put_records = [&](Tick last, const Path& file) {
+      const bool is_branch = newest.origin && newest.origin->superseded.empty();
+      records_.open(http::name_of(newest.run), is_branch ? newest.origin->tick : kNoTick, stop);
+      records_.end_on(source, last);
+      return end ? records_.move_to(file) : records_.copy_to(file, stop);
+    };
     // What an interrupted attempt has left is of an older tick.
     fs::remove_all(folder / kDraft);
-    newest = write_snapshot(source, std::nullopt, os::create_private_folder(folder / kDraft));
+    newest = write_snapshot(source, std::nullopt, os::create_private_folder(folder / kDraft), put_records);
     fs::remove_all(folder / name_of(newest, scenario_));
     fs::rename(folder / kDraft, folder / name_of(newest, scenario_));
     notify_(fmt::format("wrote the snapshot {}", (folder / name_of(newest, scenario_)).string()));
@@ -252,45 +309,56 @@ bool SnapshotSeries::is_of(const End& end, const char* link) const try {
 }
 
 bool SnapshotSeries::write_final(const End& end, const std::stop_token& stop) try {
-  fs::file_time_type progress = fs::file_time_type::min();
-  Instant progressed_at = std::chrono::steady_clock::now();
+  fs::file_time_type last_sign = changed_at(options_.folder / kLock);
   while (is_writer_ ? !write(end, stop) : !is_of(end, SnapshotLinks::kFinal)) {
     if (is_undone_) throw std::runtime_error(kHasGoneOn);
     if (!is_writer_ && is_of(end, SnapshotLinks::kWithdrawn)) throw std::runtime_error(kHasTakenInput);
-    const Instant now = std::chrono::steady_clock::now();
-    if (const auto at = changed_at(options_.folder / kDraft / kChunksFolder); std::exchange(progress, at) != at)
-      progressed_at = now;
-    if (now > progressed_at + std::min(kPatience, end.patience))
-      throw std::runtime_error("no machine is writing it; do all share that folder?");
+    if (const auto sign = changed_at(options_.folder / kLock); std::exchange(last_sign, sign) != sign)
+      is_being_written_ = true;
     if (!supervisor::sleep_for(500ms, stop)) throw std::runtime_error("interrupted");
   }
   return true;
 } catch (const std::exception& error) {
   // Another writer has been quicker, and the gateways have gone.
   if (is_of(end, SnapshotLinks::kFinal)) return true;
-  notify_(is_undone_ ? kHasGoneOn : no_final_snapshot(options_.folder, error.what()));
+  const char* cause = is_given_up_ ? "no machine is writing it; do all share that folder?" : error.what();
+  notify_(is_undone_ ? kHasGoneOn : no_final_snapshot(options_.folder, cause));
   return false;
 }
 
-bool SnapshotSeries::conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
-                              const std::function<bool()>& is_undone) {
+void SnapshotSeries::begin_to_conclude(const End& end) {
+  is_undone_ = true;  // An earlier end may still be under way.
+  writer_ = {};
+  has_gone_on_ = !std::exchange(may_have_final_, true);
+  concluded_tick_ = end.saved_tick;
+  conclusion_.reset();
+  is_undone_ = is_given_up_ = false;
+  std::packaged_task<bool(std::stop_token)> task(
+      [this, end](const std::stop_token& stop) { return write_final(end, stop); });
+  outcome_ = task.get_future();
+  writer_ = std::jthread(std::move(task));
+}
+
+std::optional<bool> SnapshotSeries::conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
+                                             const std::function<bool()>& is_undone) {
   if (options_.folder.empty()) return true;
-  if (std::error_code absent; !final_link_.empty() && !fs::is_symlink(final_link_, absent)) {
+  if (std::error_code absent; !outcome_.valid() && !final_link_.empty() && !fs::is_symlink(final_link_, absent)) {
     final_link_.clear();
     conclusion_.reset();
   }
-  if (std::exchange(concluded_tick_, end.saved_tick) == end.saved_tick && conclusion_) return *conclusion_;
-  writer_ = {};
-  may_have_final_ = true;
-  conclusion_.reset();
-  is_undone_ = false;
-  std::stop_source stop;
-  auto outcome = std::async(std::launch::async, [&] { return write_final(end, stop.get_token()); });
-  while (outcome.wait_for(0s) != std::future_status::ready) {
+  if (concluded_tick_ == end.saved_tick && conclusion_) return conclusion_;
+  if (concluded_tick_ != end.saved_tick || !outcome_.valid()) begin_to_conclude(end);
+  // Looks are counted, so that time in which this machine stood still is not held against the writer.
+  for (Duration silence{}; outcome_.wait_for(0s) != std::future_status::ready; silence += kLookEvery) {
+    if (is_being_written_.exchange(false)) silence = 0s;
+    if (silence > std::min(kPatience, end.patience)) is_given_up_ = true;
     if (is_undone && is_undone()) is_undone_ = true;
-    if (is_interrupted(20ms) || is_undone_) stop.request_stop();
+    if (is_undone_ || is_given_up_) writer_.request_stop();
+    if (is_interrupted(kLookEvery)) return std::nullopt;
   }
-  return is_undone_ ? outcome.get() : conclusion_.emplace(outcome.get());
+  const bool is_there = outcome_.get();
+  if (!is_undone_) conclusion_ = is_there;
+  return is_there;
 }
 
 std::string run_witnessed_in(const Path& store) {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "cluster/settings/run_options.hpp"
 #include "data/gateway_source.hpp"
+#include "data/snapshots/kept_records.hpp"
 #include "supervisor/supervisor.hpp"
 
 namespace tickgrid::data {
@@ -34,10 +36,13 @@ class SnapshotSeries {
     /// The run's name. It is empty on a machine that has never heard it, and so holds nothing of the run.
     std::string run;
   };
-  /// Returns once the run has a final snapshot, or false if that has failed. `is_interrupted` waits for up to the time
-  /// that it is given. `is_undone` tells whether the run has gone on, in which case the next end is awaited afresh.
-  bool conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
-                const std::function<bool()>& is_undone = {});
+  /// Returns once the run has a final snapshot, or false if that has failed. `is_undone` tells whether the run has gone
+  /// on, in which case the next end is awaited afresh.
+  ///
+  /// `is_interrupted` waits for up to the time that it is given. If it is true, this returns nothing. The work then
+  /// goes on for as long as this object lives, and can be awaited again.
+  std::optional<bool> conclude(const End& end, const std::function<bool(Duration)>& is_interrupted,
+                               const std::function<bool()>& is_undone = {});
 
  private:
   /// A writer's work while the run goes on.
@@ -46,6 +51,11 @@ class SnapshotSeries {
   bool remove_withdrawn(const cluster::RunStatus& status) const;
   /// For the status. An empty problem takes back an earlier one.
   void tell_gateways(std::string_view problem, const std::stop_token& stop) const;
+  /// Adds some to the kept records. Returns when to add more, at the earliest.
+  Instant keep_records(const cluster::RunStatus& status, const std::stop_token& stop);
+  void begin_to_conclude(const End& end);
+  /// Tells all who wait that the snapshot is being written, for as long as the run can be read.
+  void show_life(const std::stop_token& stop);
   bool write_final(const End& end, const std::stop_token& stop);
   /// Returns false if another machine is writing, or the gateway had yet to hear of the end.
   bool write(std::optional<End> end, const std::stop_token& stop);
@@ -65,6 +75,15 @@ class SnapshotSeries {
   std::atomic<bool> is_undone_ = false;
   /// If this machine has set it. A gateway removes it if the run goes on, however briefly.
   Path final_link_;
+  /// Whether the run was seen to go on before this end, so that a `final` is the work of another writer just now.
+  bool has_gone_on_ = false;
+  /// For whichever thread holds the folder's lock.
+  KeptRecords records_{options_.folder};
+  /// Set whenever a writer of the last snapshot is seen to live.
+  std::atomic<bool> is_being_written_ = false;
+  std::atomic<bool> is_given_up_ = false;
+  std::future<bool> outcome_;
+  /// It runs tend() or write_final().
   std::jthread writer_;
 };
 

@@ -49,6 +49,8 @@ class Draft {
     add(name_of(chunk), file.share().text());
   }
 
+  void add_records(Tick last, const PutRecords& put) { files_[kRecordsFile] = put(last, folder_ / kRecordsFile); }
+
   /// Returns whether an earlier attempt has left a sound copy.
   bool keep_chunk(const protocol::ChunkRef& chunk) {
     const Bytes file = os::map_file(os::open_to_read(folder_ / name_of(chunk)));
@@ -101,7 +103,7 @@ protocol::Excerpt as_stored(protocol::Excerpt excerpt, Tick tick, bool is_asked_
   return excerpt;
 }
 
-protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, Draft& draft) {
+protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, const PutRecords& put_records, Draft& draft) {
   TickReader reader(source, tick);
   draft.begin(reader.tick());
   reader.read(
@@ -113,7 +115,10 @@ protocol::Excerpt attempt(RunSource& source, std::optional<Tick> tick, Draft& dr
   }
   draft.add(kExcerptFile, protocol::encode(as_stored(reader.excerpt(), reader.tick(), tick.has_value())));
   draft.add(kInputsFile, http::InputLogText().of(reader.excerpt().inputs).text());
-  draft.add(kRecordsFile, source.records(0, reader.tick()));
+  if (put_records)
+    draft.add_records(reader.tick(), put_records);
+  else
+    draft.add(kRecordsFile, source.records(0, reader.tick()));
   for (const auto& [name, contents] : scenario::files_of_copy(source.scenario()))
     draft.add(scenario::scenario_copy_in("") / name, contents.text());
   draft.finish(facts_of(reader, source));
@@ -129,13 +134,14 @@ void require_room_for_snapshot(const Path& folder) {
   throw UserError(fmt::format("{}: is not empty; give a new folder for the snapshot", folder.string()));
 }
 
-protocol::Excerpt write_snapshot(RunSource& source, std::optional<Tick> tick, const Path& folder) {
+protocol::Excerpt write_snapshot(RunSource& source, std::optional<Tick> tick, const Path& folder,
+                                 const PutRecords& put_records) {
   if (const std::string damage = scenario::find_import_damage(source.scenario()); !damage.empty())
     throw UserError(damage + "; name a whole scenario-copy with --scenario, such as a coordinator's");
   Draft draft(folder);
   std::optional<Tick> next = tick;
   protocol::Excerpt written;
-  retry_if_checkpoint_goes([&] { written = attempt(source, std::exchange(next, tick), draft); });
+  retry_if_checkpoint_goes([&] { written = attempt(source, std::exchange(next, tick), put_records, draft); });
   return written;
 }
 

@@ -23,8 +23,9 @@ class FinalSnapshot : public testing::Test {
     write_index(os::create_writable_folder(shared_.path() / "snapshots" / link), {{"tick", tick}});
   }
 
-  static bool is_there(SnapshotSeries& series, const SnapshotSeries::End& end) {
-    return series.conclude(end, [](Duration) { return true; });
+  static bool is_there(SnapshotSeries& series, SnapshotSeries::End end) {
+    end.patience = 0s;
+    return series.conclude(end, [](Duration) { return false; }).value();
   }
 
  private:
@@ -57,14 +58,24 @@ TEST_F(FinalSnapshot, IsNotThatOfAnotherRunWithTheSameTick) {
 TEST_F(FinalSnapshot, IsNotAwaitedOnceItHasBeenWithdrawn) {
   SnapshotSeries series = start();
   write_final(20, "withdrawn");
-  EXPECT_FALSE(series.conclude({.saved_tick = 20}, [](Duration) { return false; }));
+  EXPECT_FALSE(series.conclude({.saved_tick = 20}, [](Duration) { return false; }).value());
   EXPECT_TRUE(said.ends_with("it has taken an input since the last one")) << said;
+}
+
+TEST_F(FinalSnapshot, CanBeAwaitedAgainAfterAnInterruption) {
+  SnapshotSeries series = start();
+  EXPECT_EQ(series.conclude({.saved_tick = 20}, [](Duration) { return true; }), std::nullopt);
+  write_final(20);
+  EXPECT_TRUE(is_there(series, {.saved_tick = 20}));
+  EXPECT_EQ(said, "");
 }
 
 TEST_F(FinalSnapshot, IsAwaitedAfreshIfTheRunEndsAgainOnTheSameTick) {
   SnapshotSeries series = start();
-  EXPECT_FALSE(series.conclude(
-      {.saved_tick = 20}, [](Duration) { return false; }, [] { return true; }));
+  EXPECT_FALSE(series
+                   .conclude(
+                       {.saved_tick = 20}, [](Duration) { return false; }, [] { return true; })
+                   .value());
   EXPECT_TRUE(said.starts_with("the run has gone on")) << said;
   write_final(20);
   EXPECT_TRUE(is_there(series, {.saved_tick = 20}));
