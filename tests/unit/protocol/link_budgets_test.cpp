@@ -47,6 +47,15 @@ TEST_F(LinkBudgetsTest, TilesThatAreMostlyBlankDoNotMakeAThinLinkLookFast) {
   EXPECT_LE(budget(), 2 * 125'000);
 }
 
+TEST_F(LinkBudgetsTest, ALongPeriodHasLargerSlicesIfTheWorkerHasRoom) {
+  run(20, 40'000, 10ms);
+  EXPECT_EQ(budgets.of(sender, 1024 * MiB), 4 * MiB);
+  budgets.observe({{WorkerTick{.worker = sender.id}}}, 1s);
+  EXPECT_GT(budgets.of(sender, 1024 * MiB), 16 * MiB);
+  EXPECT_EQ(budgets.of(sender, 128 * MiB), 8 * MiB);
+  EXPECT_EQ(budgets.of(sender, 0), 4 * MiB);
+}
+
 TEST_F(LinkBudgetsTest, AFastLinkIsLimitedByTheThreadsThatPackTheTiles) {
   run(20, 100'000, 10ms);
   EXPECT_EQ(budget(), 4 * MiB);

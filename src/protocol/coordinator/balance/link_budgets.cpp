@@ -10,6 +10,11 @@ namespace {
 constexpr u64 kLeastBytes = 64 * KiB;
 /// However fast the link, packing and unpacking this much takes a thread a few milliseconds of the tick.
 constexpr u64 kMostBytesPerThread = 4 * MiB;
+/// From this period on, a drain at that rate would outlast a machine's grace, so slices grow with the period.
+constexpr Duration kLongPeriod = 1s;
+constexpr Duration kUsualPeriod = 100ms;
+constexpr u64 kMostStretchedBytes = 64 * MiB;
+constexpr u64 kFreeBytesDivisor = 16;
 /// Moves get a quarter of a tick. Messages need the link too, and a slice at a fast front can hold several times the
 /// tiles that were forecast.
 constexpr int kShippingTimesPerTick = 4;
@@ -55,6 +60,7 @@ Duration median_over(std::span<const WorkerTick> workers, auto&& measure) {
 }  // namespace
 
 void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) {
+  stretch_ = period >= kLongPeriod ? period / kUsualPeriod : 1;
   Duration longest_step{};
   std::map<std::tuple<WorkerId, Tick, bool>, Traffic> links;
   for (const WorkerTick& source : workers) {
@@ -91,10 +97,12 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   typical_bytes_per_ms_ = *quartile;
 }
 
-u64 LinkBudgets::of(const Member& worker) const {
+u64 LinkBudgets::of(const Member& worker, u64 free_bytes) const {
   const double speed = std::max(bytes_per_ms(worker.id), typical_bytes_per_ms_);
   const auto bytes = u64((may_have_slowed_ ? std::min(speed, kFirstBytesPerMs) : speed) * in_ms(shipping_time_));
-  return std::clamp(bytes, kLeastBytes, kMostBytesPerThread * worker.threads);
+  const u64 usual = kMostBytesPerThread * worker.threads;
+  const u64 stretched = std::min({usual * stretch_, free_bytes / kFreeBytesDivisor, kMostStretchedBytes});
+  return std::clamp(bytes, kLeastBytes, std::max(usual, stretched));
 }
 
 void LinkBudgets::add_link_time(partition::LoadSample& sample,

@@ -17,8 +17,11 @@ class LinkBudgets {
   /// Takes the reports of one tick. `period` is 0 in an unpaced run.
   void observe(std::span<const WorkerTick> workers, Duration period);
 
-  /// The most that the worker should send, and the most that it should receive, in one tick.
-  u64 of(const Member& worker) const;
+  /// The most that the worker should send, and the most that it should receive, in one tick. Beyond what its
+  /// headroom holds, that takes a little of the room which it has left for tiles.
+  u64 of(const Member& worker, u64 free_bytes = 0) const;
+  /// By how much a long period multiplies the bounds that are meant for the usual one.
+  u64 stretch() const { return stretch_; }
   /// The part of a tick that is set aside for shipping.
   Duration shipping_time() const { return shipping_time_; }
   /// Where ticks wait longer for the links than for the steps, a cheap tile costs time too, since it sends and receives
@@ -36,6 +39,7 @@ class LinkBudgets {
   /// slow.
   double typical_bytes_per_ms_ = kFirstBytesPerMs;
   u32 quiet_ticks_ = 0;
+  u64 stretch_ = 1;
   /// A checkpoint has been overdue long after the last shipment, so slices are small until the next has been timed.
   bool may_have_slowed_ = false;
   Duration shipping_time_ = 25ms;

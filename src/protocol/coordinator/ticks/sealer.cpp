@@ -330,9 +330,13 @@ std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layo
   std::vector<partition::WorkerCapacity> capacities = capacities_of(*layout.shards, context_.detector);
   for (partition::WorkerCapacity& shard : capacities) {
     const auto& replicas = layout.replicas_of(shard.id).members;
-    const u64 slices = replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1;
+    const u64 slices =
+        budgets_.stretch() * (replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1);
     for (const Member* replica : replicas) {
-      shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
+      const WorkerHeartbeat* heard = context_.detector.heartbeat_of(*replica);
+      const u64 free_bytes =
+          heard != nullptr ? heard->capacity_bytes - std::min(heard->tile_bytes, heard->capacity_bytes) : 0;
+      shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica, free_bytes));
       if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, slices * kMostRoutedSliceBytes * replica->threads);
       shard.leaving |= demand_.is_surplus(replica->id);
     }
