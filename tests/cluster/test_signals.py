@@ -23,6 +23,7 @@ def barred(folder):
     folder.mkdir(mode=0o700, exist_ok=True)
     with open(folder / "lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
+        fcntl.lockf(lock, fcntl.LOCK_EX)  # It shows that the owner lives.
         yield
 
 
@@ -42,7 +43,7 @@ def test_ctrl_c_during_a_recovery_saves_the_run(up, tmp_path):
     cluster = up(steady_fire(ENDLESS, radius=40).write(tmp_path), 1, tick_ms=20, checkpoint_every=0)
     seen = cluster.await_tick(20)["tick"]
     with frozen([worker["pid"] for worker in cluster.processes("worker")]):
-        cluster.await_state("recovering")
+        cluster.await_status("the loss to show", lambda status: status["state"] != "running")
         signalled_at = time.monotonic()
         cluster.up.send_signal(signal.SIGINT)
         eventually("it to save or exit", lambda: "saving before" in cluster.complaints() or cluster.up.poll())

@@ -35,11 +35,11 @@ struct Traffic {
 };
 
 /// Busy workers and queues of messages can account for a delay of up to `explained`.
-double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, Duration explained) {
+double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, int most_gain, Duration explained) {
   // A short burst can pass faster than the link sustains, and one stall says little, so both steps are bounded.
   // Tiles at a front are mostly blank, and so pass far faster than the next ones will.
   const double carried = double(traffic.bytes - traffic.blank_bytes) / in_ms(traffic.took + 1us);
-  const double proven = std::min(double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / 2)),
+  const double proven = std::min(double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / most_gain)),
                                  kMostGainBySparseForm * carried);
   const bool large = double(traffic.bytes) >= bytes_per_ms * in_ms(shipping_time) / 4;
   const bool link_is_slow = large && traffic.took > std::max(shipping_time, explained);
@@ -80,9 +80,11 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   const Duration unexplained = round_trip - std::max(median_over(workers, &WorkerTick::busy), shipping_time_);
   const auto delay_ns = double(std::clamp(unexplained / 2, 0ns, median_over(workers, longest_transit)).count());
   link_time_ns_ = std::lerp(link_time_ns_, delay_ns, delay_ns > link_time_ns_ ? kLinkTimeRise : kLinkTimeFall);
+  // With a long period even the first slice is no short burst, and each tick of learning is dear.
+  const int most_gain = stretch_ > 1 ? kShippingTimesPerTick : 2;
   for (const auto& [link, traffic] : links) {
     const WorkerId worker = std::get<WorkerId>(link);
-    const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, longest + round_trip);
+    const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, most_gain, longest + round_trip);
     if (speed != bytes_per_ms(worker)) bytes_per_ms_[worker] = speed;
   }
   quiet_ticks_ = links.empty() ? std::min(quiet_ticks_ + 1, kTicksUntilStale) : 0;
