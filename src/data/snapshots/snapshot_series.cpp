@@ -348,8 +348,11 @@ std::optional<bool> SnapshotSeries::conclude(const End& end, const std::function
   }
   if (concluded_tick_ == end.saved_tick && conclusion_) return conclusion_;
   if (concluded_tick_ != end.saved_tick || !outcome_.valid()) begin_to_conclude(end);
-  // Looks are counted, so that time in which this machine stood still is not held against the writer.
-  for (Duration silence{}; outcome_.wait_for(0s) != std::future_status::ready; silence += kLookEvery) {
+  Duration silence{};
+  for (Instant looked_at = std::chrono::steady_clock::now(); outcome_.wait_for(0s) != std::future_status::ready;) {
+    // Time in which this machine stood still is not held against the writer.
+    const Instant now = std::chrono::steady_clock::now();
+    silence += std::min(now - std::exchange(looked_at, now), kShowLifeEvery);
     if (is_being_written_.exchange(false)) silence = 0s;
     if (silence > std::min(kPatience, end.patience)) is_given_up_ = true;
     if (is_undone && is_undone()) is_undone_ = true;
