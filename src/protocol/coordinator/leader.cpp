@@ -258,6 +258,7 @@ Instant Leader::advance(Instant now) {
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
+      note_ending(now);
       if (!context_.log.writing()) write(now);
       broadcaster_.update_gateways(now, status(now));
     }

@@ -129,6 +129,7 @@ class Leader {
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
+  bool owes_word_on_saved_tick() const;
   std::optional<CommandReply> serve(Instant now, u64 number, Request& request);
   /// The tick that a pause or a stop is answered with. Nothing while it is too soon to say.
   std::optional<Tick> tick_to_name(Instant now, const Request& request) const;
@@ -162,7 +163,11 @@ class Leader {
   bool may_cluster_leave() const;
   Ending::Leavers leavers() const;
   Ending::Kind kind_of_ending(Instant now) const;
+  /// Whether an end that has been declared only seems not to hold, because a save or a stop has the stores read the
+  /// saved tick again. A machine that looked only at such times would outlast the others.
+  bool is_end_being_rechecked() const;
   Ending ending(Instant now) const;
+  void note_ending(Instant now);
 
   // leader_forget.cpp
   std::optional<CommandReply> forget(Request& request, const Command::Forget& asked);
@@ -239,6 +244,8 @@ class Leader {
   Parting parting_ = context_.metadata().parting;
   /// That of an earlier leader may also be of an earlier launch.
   bool is_parting_inherited_ = true;
+  /// As of the last review.
+  Ending declared_ending_;
   /// While the run awaits its upgrade: the highest storage version that its own build is known to read.
   u32 readable_version_ = context_.awaits_upgrade() ? storage_version_of(context_.state().image()) : kStorageVersion;
   /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier

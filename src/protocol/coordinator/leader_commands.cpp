@@ -196,6 +196,13 @@ bool Leader::owes_answer_to_stop() const {
   return context_.metadata().intent == Intent::stop && std::ranges::any_of(requests_, is_owed);
 }
 
+bool Leader::owes_word_on_saved_tick() const {
+  const auto is_owed = [](const auto& entry) {
+    return relies_on_saved_tick(entry.second.action) && !entry.second.is_told;
+  };
+  return std::ranges::any_of(requests_, is_owed);
+}
+
 bool Leader::is_intent_witnessed() const {
   return intents_.is_logged() && !context_.log.appending() && !trust_.is_in_doubt() &&
          loss_guard_.is_witnessed(context_.metadata().commanded.entry);

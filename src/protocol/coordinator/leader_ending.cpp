@@ -139,14 +139,27 @@ Ending::Kind Leader::kind_of_ending(Instant now) const {
   return metadata.intent == Intent::stop || is_cluster_leaving() ? undecided : goes_on;
 }
 
+bool Leader::is_end_being_rechecked() const {
+  const Ending& declared = declared_ending_;
+  if (!declared.is_over() || declared.saved_tick != context_.metadata().witnessed.saved_tick) return false;
+  if (declared.kind == Ending::Kind::stopped && intents_.intent() != Intent::stop) return false;
+  if (declared.leavers == Ending::Leavers::everybody && !is_cluster_leaving()) return false;
+  return owes_word_on_saved_tick() && !context_.saved_is_in_danger();
+}
+
+void Leader::note_ending(Instant now) { declared_ending_ = ending(now); }
+
 Ending Leader::ending(Instant now) const {
   if (!trust_.is_trusted()) return {.kind = Ending::Kind::undecided};
-  const Ending::Kind kind = kind_of_ending(now);
+  const bool stands = is_end_being_rechecked();
+  const Ending::Kind afresh = kind_of_ending(now);
+  const Ending::Kind kind = stands && afresh != Ending::Kind::stopped ? declared_ending_.kind : afresh;
   return {.term = context_.log.term(),
           .kind = kind,
           .saved_tick = context_.metadata().witnessed.saved_tick,
           .stop = kind == Ending::Kind::stopped ? context_.metadata().commanded.holder : 0,
-          .leavers = leavers(),
+          .leavers =
+              stands && declared_ending_.leavers == Ending::Leavers::everybody ? declared_ending_.leavers : leavers(),
           .has_begun = context_.begun(),
           .is_alarmed = is_halted_by_alarm()};
 }

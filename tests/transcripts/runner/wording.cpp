@@ -285,6 +285,7 @@ Line word(const gateway::Overview& overview) {
              field("generation", overview.generation), field("epoch", overview.epoch)},
             overview.status.reason.text};
   if (overview.leader) line.details.push_back(fmt::format("leader=coordinator{}", raw(*overview.leader)));
+  line.details.push_back(field("ending", Ending::kKindNames.at(raw(overview.status.ending.kind))));
   if (overview.status.at_rest) line.details.emplace_back("at_rest");
   if (overview.roster) line.details.push_back(list("workers", *overview.roster));
   std::string reason = overview.status.reason.text;
