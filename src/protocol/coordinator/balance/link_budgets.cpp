@@ -10,6 +10,11 @@ namespace {
 constexpr u64 kLeastBytes = 64 * KiB;
 /// However fast the link, packing and unpacking this much takes a thread a few milliseconds of the tick.
 constexpr u64 kMostBytesPerThread = 4 * MiB;
+/// From this period on, a drain at that rate would outlast a machine's grace, so slices grow with the period.
+constexpr Duration kLongPeriod = 1s;
+constexpr Duration kUsualPeriod = 100ms;
+constexpr u64 kMostStretchedBytes = 64 * MiB;
+constexpr u64 kFreeBytesDivisor = 16;
 /// Moves get a quarter of a tick. Messages need the link too, and a slice at a fast front can hold several times the
 /// tiles that were forecast.
 constexpr int kShippingTimesPerTick = 4;
@@ -30,11 +35,11 @@ struct Traffic {
 };
 
 /// Busy workers and queues of messages can account for a delay of up to `explained`.
-double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, Duration explained) {
+double revised(double bytes_per_ms, Traffic traffic, Duration shipping_time, int most_gain, Duration explained) {
   // A short burst can pass faster than the link sustains, and one stall says little, so both steps are bounded.
   // Tiles at a front are mostly blank, and so pass far faster than the next ones will.
   const double carried = double(traffic.bytes - traffic.blank_bytes) / in_ms(traffic.took + 1us);
-  const double proven = std::min(double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / 2)),
+  const double proven = std::min(double(traffic.bytes) / in_ms(std::max(traffic.took, shipping_time / most_gain)),
                                  kMostGainBySparseForm * carried);
   const bool large = double(traffic.bytes) >= bytes_per_ms * in_ms(shipping_time) / 4;
   const bool link_is_slow = large && traffic.took > std::max(shipping_time, explained);
@@ -55,6 +60,7 @@ Duration median_over(std::span<const WorkerTick> workers, auto&& measure) {
 }  // namespace
 
 void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) {
+  stretch_ = period >= kLongPeriod ? period / kUsualPeriod : 1;
   Duration longest_step{};
   std::map<std::tuple<WorkerId, Tick, bool>, Traffic> links;
   for (const WorkerTick& source : workers) {
@@ -74,9 +80,11 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   const Duration unexplained = round_trip - std::max(median_over(workers, &WorkerTick::busy), shipping_time_);
   const auto delay_ns = double(std::clamp(unexplained / 2, 0ns, median_over(workers, longest_transit)).count());
   link_time_ns_ = std::lerp(link_time_ns_, delay_ns, delay_ns > link_time_ns_ ? kLinkTimeRise : kLinkTimeFall);
+  // With a long period even the first slice is no short burst, and each tick of learning is dear.
+  const int most_gain = stretch_ > 1 ? kShippingTimesPerTick : 2;
   for (const auto& [link, traffic] : links) {
     const WorkerId worker = std::get<WorkerId>(link);
-    const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, longest + round_trip);
+    const double speed = revised(bytes_per_ms(worker), traffic, shipping_time_, most_gain, longest + round_trip);
     if (speed != bytes_per_ms(worker)) bytes_per_ms_[worker] = speed;
   }
   quiet_ticks_ = links.empty() ? std::min(quiet_ticks_ + 1, kTicksUntilStale) : 0;
@@ -91,10 +99,12 @@ void LinkBudgets::observe(std::span<const WorkerTick> workers, Duration period) 
   typical_bytes_per_ms_ = *quartile;
 }
 
-u64 LinkBudgets::of(const Member& worker) const {
+u64 LinkBudgets::of(const Member& worker, u64 free_bytes) const {
   const double speed = std::max(bytes_per_ms(worker.id), typical_bytes_per_ms_);
   const auto bytes = u64((may_have_slowed_ ? std::min(speed, kFirstBytesPerMs) : speed) * in_ms(shipping_time_));
-  return std::clamp(bytes, kLeastBytes, kMostBytesPerThread * worker.threads);
+  const u64 usual = kMostBytesPerThread * worker.threads;
+  const u64 stretched = std::min({usual * stretch_, free_bytes / kFreeBytesDivisor, kMostStretchedBytes});
+  return std::clamp(bytes, kLeastBytes, std::max(usual, stretched));
 }
 
 void LinkBudgets::add_link_time(partition::LoadSample& sample,
