@@ -129,3 +129,16 @@ def test_it_needs_a_date_with_a_zone(tmp_path, start, mend):
         refusal = tickgrid(*command, scenario, "--dir", tmp_path / "run", "--follow-clock")
         assert refusal.returncode == 2 and mend in refusal.stderr
     assert not (tmp_path / "run").exists()
+
+
+def test_an_observation_is_weighed_against_the_present_and_not_the_tick_that_the_run_has_reached(up, tmp_path):
+    start_s = int(time.time()) - 5
+    cluster = up(fire_from(tmp_path, start_s), 1, follow_clock=True)
+    await_present(cluster, start_s)
+    paused_on = cluster.gateway.post("/v1/pause").json()["tick"]
+    cluster.await_status("the clock to go on", lambda now: now["at_rest"] and now["present_tick"] > paused_on + 2)
+    observed = dict(kind="observed", perimeter=[[[30, 30], [70, 30], [70, 70], [30, 70]]])
+    reply = cluster.gateway.request("POST", "/v1/inputs", json.dumps(observed), {"Content-Type": "application/json"})
+    assert reply.status == 503 and b"the run's cells" in reply.body
+    cluster.gateway.post("/v1/resume")
+    cluster.gateway.add_input(observed, "again")

@@ -138,9 +138,12 @@ Task<Survey> read_survey(const Kernel& model, grid::Window window, const gateway
   co_return grid::survey_from(cells.parts, window, model, cells.tick);
 }
 
+/// An input takes effect in the present, which a run that follows the clock may be hours behind.
 Task<Survey> survey_through(Services& services, const Request& request, grid::Window window, Patience patience) {
-  const gateway::Request ask = gateway::AskCells{window, 0, request.source};
-  const auto reply = co_await ask_in_time(services, request, ask, patience, "the run's cells");
+  const auto look = [](const gateway::Gateway& gateway) { return gateway.overview().present_tick; };
+  const Tick present = co_await services.gateway.inspect(look);
+  const gateway::Request ask = gateway::AskCells{window, std::max(present, Tick{0}), request.source};
+  const auto reply = co_await ask_in_time(services, request, ask, patience, "the run's cells at its present tick");
   if (const gateway::Refusal* refusal = reply->refusal())
     throw Problem(503, "the input must be compared with the run's cells, which cannot be read now: " + refusal->detail);
   co_return co_await asio::co_spawn(services.renderers,
@@ -154,7 +157,7 @@ Task<Survey> survey_for(Services& services, const Request& request, const std::s
   if (!grid::may_undo(*services.scenario.kernel, input)) co_return Survey{};
   const auto look = [key](const gateway::Gateway& gateway) -> std::optional<u64> {
     const gateway::Overview run = gateway.overview();
-    const bool is_new = run.leader && run.highest_runnable == kNoTick && !run.origin;
+    const bool is_new = run.leader && run.highest_runnable == kNoTick && run.present_tick <= 0 && !run.origin;
     const bool is_settled =
         run.status.phase == protocol::RunPhase::finished || (!key.empty() && gateway.input_with_key(key));
     return is_new || is_settled ? std::nullopt : std::optional(run.cells);

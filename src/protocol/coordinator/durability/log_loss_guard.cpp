@@ -182,6 +182,8 @@ std::size_t LogLossGuard::count_copies() const {
 /// That holds under any leader, since one whose machine was suspended cannot tell that it has missed anything.
 std::size_t LogLossGuard::count_suspect_disks(std::size_t may_be_old) const {
   if (is_refounded()) return may_be_old;
+  // A new run's log may list only one so far. The first start then waits for all the others, which can contradict it.
+  if (!context_.begun() && count_witnesses(context_.metadata()) < kQuorum) return 0;
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
   const std::size_t restored = may_be_old > empty ? 1 : 0;
   const std::size_t old = std::max(count_copies(), restored);
