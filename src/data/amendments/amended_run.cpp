@@ -41,12 +41,14 @@ void require_one_model(const protocol::Excerpt& excerpt, Tick past) {
     throw UserError(fmt::format("the run is computed by build {}; amend it with that, or upgrade it first",
                                 excerpt.builds.back().id));
   }
-  for (const protocol::Build& build : excerpt.builds) {
-    if (build.basis != protocol::Build::Basis::forced || build.first_tick <= past + 1) continue;
+  // The last has computed all the later ticks, even if an earlier one began after it.
+  const auto forced = std::ranges::find(excerpt.builds.rbegin(), excerpt.builds.rend(), protocol::Build::Basis::forced,
+                                        &protocol::Build::basis);
+  if (forced != excerpt.builds.rend() && forced->first_tick > past + 1) {
     throw UserError(
         fmt::format("the replay would begin before tick {}, from which the run was forced to go on with another "
                     "model; send the correction as a live input",
-                    build.first_tick));
+                    forced->first_tick));
   }
 }
 

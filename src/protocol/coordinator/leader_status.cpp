@@ -37,10 +37,14 @@ std::string describe_withdrawal(const RunState& log) {
   if (builds.empty() || builds.back().basis != Build::Basis::recomputed ||
       log.metadata().highest_recorded >= builds.back().first_tick || log.metadata().first_in_doubt == Alarm::kNoDoubt)
     return {};
+  const bool replaces_more = std::ranges::count(builds, builds.back().forced_at, &Build::forced_at) > 1;
   return fmt::format(
       ". The ticks from {} on are withdrawn, and no restart resumes from them: it computes from tick {} again. "
-      "Discard any snapshot that you have taken of them",
-      builds.back().first_tick, log.saved_tick() + 1);
+      "Discard any snapshot that you have taken of them{}",
+      builds.back().first_tick, log.saved_tick() + 1,
+      replaces_more ? ". A restart also replaces ticks from before a forced upgrade; to keep those, start a new run "
+                      "--from a snapshot that is left"
+                    : "");
 }
 
 /// Those in quarantine, and then any other whose member of etcd is slow.

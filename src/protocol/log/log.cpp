@@ -254,12 +254,15 @@ void RunState::withdraw(Tick first_tick) {
     metadata_.previous.reset();
   }
   std::erase_if(metadata_.kept, [&](const Manifest& kept) { return kept.tick >= first_tick; });
-  // No replay can repeat the ticks that another model has computed.
-  for (const Build& build : metadata_.builds) {
-    if (build.basis == Build::Basis::forced && build.first_tick > saved_tick() + 1) first_tick = saved_tick() + 1;
-  }
-  take_over({metadata_.builds.back().id, std::max(first_tick, metadata_.first_tick()), Build::Basis::recomputed,
-             successor(position_.index)});
+  const auto take_over_from = [&](Tick tick, Build::Basis basis) {
+    take_over({metadata_.builds.back().id, std::max(tick, metadata_.first_tick()), basis, successor(position_.index)});
+  };
+  // No replay can repeat the ticks that another model has computed. They are replaced, though they are not in doubt.
+  const auto forced =
+      std::ranges::find(metadata_.builds.rbegin(), metadata_.builds.rend(), Build::Basis::forced, &Build::basis);
+  if (forced != metadata_.builds.rend() && forced->first_tick > saved_tick() + 1)
+    take_over_from(saved_tick() + 1, Build::Basis::forced);
+  take_over_from(first_tick, Build::Basis::recomputed);
 }
 
 void RunState::stage(const ManifestPart& part) {

@@ -51,6 +51,15 @@ TEST(Withdrawal, TakesTheRecordsOfAnotherModelThatTheReplayPasses) {
   EXPECT_EQ(withdrawn(log, 35).metadata().highest_recorded, 34);
 }
 
+TEST(Withdrawal, DoubtsNoneOfTheTicksThatItOnlyReplaces) {
+  const RunState log = withdrawn(log_of({{"old"}, {"own", 23, Build::Basis::forced, LogIndex{23}}}), 25);
+  std::vector<std::pair<Build::Basis, Tick>> added;
+  for (const Build& build : std::span(log.metadata().builds).subspan(2))
+    added.emplace_back(build.basis, build.first_tick);
+  EXPECT_THAT(added, ElementsAre(std::pair(Build::Basis::forced, 21), std::pair(Build::Basis::recomputed, 25)));
+  EXPECT_EQ(withdrawn(log, 22).metadata().builds.size(), 5);
+}
+
 TEST(Withdrawal, IsNotReadByAnOlderBuild) { EXPECT_EQ(encode(Entry{.metadata = {Withdrawal{5}}}).front(), 15); }
 
 TEST(Withdrawal, EndsAGatewaysOfferOfACheckpointThatItHasPinned) {
