@@ -83,15 +83,15 @@ NO_LOCKS = "import fcntl, os; fcntl.flock = lambda *_: os.close(-1)\n"
 HALTING = "import os; move = os.replace; os.replace = lambda *paths: (move(*paths), os.write(1, b'.'), os.read(0, 1))\n"
 
 
-def writer(out, value, prelude="", patience_s=TIMEOUT_S):
-    """Writes the value to a.tif and b.tif, on a file system that has no locks."""
+def writer(out, value, prelude="", patience_s=TIMEOUT_S, locks=NO_LOCKS):
+    """Writes the value to a.tif and b.tif, as a rule on a file system that has no locks."""
     place = dict(crs="EPSG:32611", west_m=450_000, north_m=3_740_000, cell_m=30, width=4, height=4)
     model = dict(place=place, fields=[dict(name=name, type="uint32", unit="") for name in "ab"], layers=[])
     records = [json.dumps(model | dict(tick_s=None)).encode(), np.array([0, 0, value, value], "<u4").tobytes(), b""]
     out.mkdir(exist_ok=True)
     (out.parent / str(value)).write_bytes(b"".join(struct.pack("<I", len(record)) + record for record in records))
     program = (ROOT / "src/data/rasters/write_rasters.py").read_text()
-    program = NO_LOCKS + prelude + re.sub(r"(?m)^(TURN_PATIENCE_S =).*", rf"\1 {patience_s}", program)
+    program = locks + prelude + re.sub(r"(?m)^(TURN_PATIENCE_S =).*", rf"\1 {patience_s}", program)
     command = ["sh", "-c", f'exec "$@" 3<../{value}', "sh", sys.executable, "-c", program, str(value), "1"]
     return subprocess.Popen(command, cwd=out, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
@@ -121,6 +121,24 @@ def test_an_export_that_stands_still_loses_its_turn_and_then_changes_nothing(tmp
         first.stdin.close()
         assert first.wait(TIMEOUT_S) == 2
     assert values_in(out) == {"a.tif": 2, "b.tif": 2}
+
+
+def test_an_export_removes_the_drafts_of_those_that_were_killed_and_no_others(tmp_path):
+    out = tmp_path / "out"
+    halting = "import os; os.fsync = lambda *_: (os.write(1, b'.'), os.read(0, 1))\n"
+    with writer(out, 1, halting, locks="") as living:
+        assert living.stdout.read(1) == b"."
+        drafts = set(out.iterdir())
+        with writer(out, 2, halting, locks="") as killed:
+            assert killed.stdout.read(1) == b"."
+            killed.kill()
+        assert set(out.iterdir()) > drafts
+        with writer(out, 3, locks="") as third:
+            assert third.wait(TIMEOUT_S) == 0
+        assert set(out.glob(".*")) == drafts
+        living.stdin.close()
+        assert living.wait(TIMEOUT_S) == 0
+    assert values_in(out) == {"a.tif": 1, "b.tif": 1}
 
 
 def test_the_smoke_is_labelled_with_the_time_that_it_shows(up, tmp_path):

@@ -2,6 +2,7 @@
 
 import csv
 import errno
+import fcntl
 import io
 import json
 import math
@@ -14,10 +15,11 @@ import tempfile
 import threading
 import time
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import datetime, timedelta
+from typing import BinaryIO
 
 
 def refuse(fix):
@@ -33,6 +35,7 @@ except ImportError:
 
 BLOCK = 256
 TILE = 64
+DRAFT = ".unfinished-"
 TURN = ".placing"
 TURN_PATIENCE_S = 10
 EDGE_FOLLOWS, SQUARE_FOLLOWS, MORE_FOLLOWS = b"edge", b"square", b"more"  # They are shorter than any row.
@@ -552,11 +555,12 @@ def outdated_files(model: dict) -> list[str]:
     return names
 
 
-def place_files(model: dict, scratch: str) -> None:
+def place_files(model: dict, scratch: str, lock: BinaryIO) -> None:
     """Files come and go only by way of this export's own folder in TURN. So one that has lost its turn, to another that
     took it for dead, fails and changes nothing more."""
     own = os.path.join(TURN, os.path.basename(scratch))
     take_turn(scratch, os.path.join(scratch, os.path.basename(scratch), "old"))
+    lock.close()
     try:
         require_own_folder(model)
         names = os.listdir(os.path.join(own, "new"))
@@ -594,10 +598,44 @@ def write_tables(tables: dict[str, str], folder: str) -> None:
         sync(file.name)
 
 
+def open_lock(scratch: str) -> BinaryIO:
+    """It is a file, since other machines may not see the lock on a folder."""
+    with suppress(FileExistsError):
+        os.mkdir(own := os.path.join(scratch, os.path.basename(scratch)))
+    return open(os.path.join(own, "lock"), "ab")
+
+
+@contextmanager
+def own_draft() -> Iterator[tuple[str, BinaryIO]]:
+    """A new folder, and the lock that shows it to be in use. Until that is taken, another export may remove it."""
+    while True:
+        with tempfile.TemporaryDirectory(prefix=DRAFT, dir=".") as scratch, ExitStack() as stack:
+            with suppress(FileNotFoundError):
+                lock = stack.enter_context(open_lock(scratch))
+                # Where there are no locks, nobody removes a draft either.
+                with suppress(OSError):
+                    fcntl.flock(lock, fcntl.LOCK_EX)
+            if os.path.exists(scratch):
+                yield scratch, lock
+                return
+
+
+def remove_dead_drafts(scratch: str) -> None:
+    """Those of exports that were killed. Each is first moved into this one's `scratch`, while it is locked."""
+    for name in set(os.listdir()) - {os.path.basename(scratch)}:
+        with suppress(OSError):
+            if name.startswith(DRAFT) and not os.path.islink(name) and os.stat(name).st_uid == os.stat(scratch).st_uid:
+                with open_lock(name) as lock:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    os.rename(name, dead := os.path.join(scratch, os.path.basename(scratch), name))
+                shutil.rmtree(dead)
+
+
 def main(tick, step):
-    with os.fdopen(3, "rb") as channel, tempfile.TemporaryDirectory(prefix=".unfinished-", dir=".") as scratch:
+    with os.fdopen(3, "rb") as channel, own_draft() as (scratch, lock):
+        remove_dead_drafts(scratch)
         drafts, old = (os.path.join(scratch, os.path.basename(scratch), part) for part in ("new", "old"))
-        os.makedirs(drafts)
+        os.mkdir(drafts)
         os.mkdir(old)
         model = json.loads(read_record(channel))
         require_own_folder(model)
@@ -616,7 +654,7 @@ def main(tick, step):
         if places := model.get("places"):
             odds = model.get("place_odds") or odds_in_raster(export, places)
             write_tables({PLACES_FILE: table_of_places(export, places, odds)}, drafts)
-        place_files(model, scratch)
+        place_files(model, scratch, lock)
     # Not every file system can sync a folder, and one that cannot has kept either the old files or the new.
     with suppress(OSError):
         sync(".")
