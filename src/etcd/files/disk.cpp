@@ -24,6 +24,9 @@ constexpr const char* kPeerUrlFile = "peer-url";
 constexpr std::string_view kSetAside = "set-aside-";
 /// etcd allocates one file of its log, and the next, in advance.
 constexpr u64 kWalBytes = 128 * MiB;
+/// So many of the copies that were set aside last are kept, as far as they fit in this much. The newest always is.
+constexpr std::size_t kSpareCopies = 3;
+constexpr u64 kSpareCopyBytes = 256 * MiB;
 
 struct Remembered {
   i64 least_stamp_ms = INT64_MAX;
@@ -68,6 +71,22 @@ std::optional<u64> find_difference_from_cache(const Path& path) {
     if (looks == kLooks) return offset;
   }
   return std::nullopt;
+}
+
+/// A log's last file is mostly zeros, which etcd has allocated in advance. They read the same without their blocks.
+void free_unused_blocks(const Path& copy) {
+  std::error_code ignored;
+  std::string block(MiB, '\0');
+  for (const fs::directory_entry& entry : fs::directory_iterator(copy / "wal", ignored)) {
+    const os::UniqueFd file(::open(entry.path().c_str(), O_RDWR | O_CLOEXEC));
+    for (off_t end = ::lseek(file.get(), 0, SEEK_END); end > 0;) {
+      const off_t from = (end - 1) / off_t(MiB) * off_t(MiB);
+      if (::pread(file.get(), block.data(), end - from, from) != end - from) break;
+      if (block.find_last_not_of('\0', end - from - 1) != std::string::npos) break;
+      ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, MiB);
+      end = from;
+    }
+  }
 }
 
 }  // namespace
@@ -201,8 +220,10 @@ Path EtcdDisk::make_room_aside() const {
 
 void EtcdDisk::set_data_aside() const {
   if (!fs::exists(folder_ / "member")) return;
-  fs::rename(folder_ / "member", make_room_aside());
+  const Path copy = make_room_aside();
+  fs::rename(folder_ / "member", copy);
   sync(folder_);
+  free_unused_blocks(copy);
 }
 
 void EtcdDisk::copy_data_aside() const {
@@ -211,6 +232,7 @@ void EtcdDisk::copy_data_aside() const {
   remove_spare_wal_files(folder_);
   try {
     fs::copy(folder_ / "member", copy, fs::copy_options::recursive);
+    free_unused_blocks(copy);
     for (const auto& entry : fs::recursive_directory_iterator(copy)) sync(entry.path());
     sync(copy);
   } catch (const fs::filesystem_error&) {
@@ -232,6 +254,22 @@ std::vector<Path> EtcdDisk::copies() const {
   }
   const auto paths = std::views::values(by_age);
   return {paths.begin(), paths.end()};
+}
+
+std::vector<Path> EtcdDisk::surplus_copies() const {
+  std::vector<Path> surplus;
+  u64 bytes = 0;
+  for (std::size_t newer = 0; const Path& copy : copies()) {
+    std::error_code ignored;
+    for (auto entry = fs::recursive_directory_iterator(copy, ignored); entry != fs::end(entry);
+         entry.increment(ignored)) {
+      if (struct stat status{}; ::lstat(entry->path().c_str(), &status) == 0)
+        bytes += u64(status.st_blocks) * S_BLKSIZE;
+    }
+    if (newer >= kSpareCopies || (newer > 0 && bytes > kSpareCopyBytes)) surplus.push_back(copy);
+    ++newer;
+  }
+  return surplus;
 }
 
 void EtcdDisk::discard(const Path& data) const {

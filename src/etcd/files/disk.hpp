@@ -66,6 +66,8 @@ class EtcdDisk {
   void discard_data() const;
   /// The folders that have been set aside, newest first.
   std::vector<Path> copies() const;
+  /// Those of them that are too old or too large to keep, unless they hold something that the others lack.
+  std::vector<Path> surplus_copies() const;
   void discard(const Path& data) const;
 
  private:

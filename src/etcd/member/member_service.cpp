@@ -34,8 +34,6 @@ constexpr Duration kWritePatience = 2s;
 /// The members of a new cluster start this far apart. If they started together, each would wait a second for an answer
 /// from another that is not serving yet.
 constexpr Duration kBootstrapStagger = 80ms;
-/// So many of the copies that were set aside last are kept, even if they hold nothing that the others lack.
-constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
@@ -449,8 +447,7 @@ class EtcdService final : public supervisor::Service {
 
   /// One that has entries which this other log lacks stays, however old it is.
   void discard_old_copies(const MemberStatus& holder) const {
-    const std::vector<Path> copies = disk_.copies();
-    for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
+    for (const Path& copy : disk_.surplus_copies()) {
       try {
         if (is_known_to_hold(holder, EtcdDisk::read_log_of_copy(copy))) disk_.discard(copy);
       } catch (const std::exception&) {

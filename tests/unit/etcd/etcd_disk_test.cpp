@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mount.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -56,6 +57,40 @@ TEST_F(EtcdOnItsOwnDisk, ACopyThatIsSetAsideSurvivesAPowerCut) {
   ASSERT_EQ(::umount(folder_.c_str()), 0);
   ASSERT_TRUE(mount());
   EXPECT_TRUE(os::read_file(folder_ / "set-aside-1/snap/db") == contents_);
+}
+
+/// A member whose log has so many bytes, in a file that ends in zeros as etcd's do.
+std::string write_log(const os::Path& folder, u64 bytes, u64 zeros) {
+  const std::string log = std::string(bytes, 'x') + std::string(zeros, '\0');
+  fs::create_directories(folder / "member/wal");
+  os::replace_file(folder / "member/wal/0.wal", log, os::Durability::transient);
+  return log;
+}
+
+TEST(EtcdCopies, TakeNoRoomForWhatEtcdHasOnlyAllocated) {
+  const TemporaryFolder root;
+  const etcd::EtcdDisk disk(root.path());
+  const std::string log = write_log(root.path(), MiB + 1, 8 * MiB);
+  disk.copy_data_aside();
+  disk.set_data_aside();
+  ASSERT_EQ(disk.copies().size(), 2);
+  for (const os::Path& copy : disk.copies()) {
+    struct stat status {};
+    ASSERT_EQ(::stat((copy / "wal/0.wal").c_str(), &status), 0);
+    EXPECT_LT(status.st_blocks * S_BLKSIZE, 3 * MiB);
+    EXPECT_TRUE(os::read_file(copy / "wal/0.wal") == log);
+  }
+}
+
+TEST(EtcdCopies, OfALargeFolderAreSurplusButForTheNewest) {
+  const TemporaryFolder root;
+  const etcd::EtcdDisk disk(root.path());
+  write_log(root.path(), 1, 0);
+  for (int copy = 0; copy < 3; ++copy) disk.copy_data_aside();
+  EXPECT_TRUE(disk.surplus_copies().empty());
+  const os::UniqueFd database(::creat((disk.copies().front() / "db").c_str(), 0600));
+  ASSERT_EQ(::posix_fallocate(database.get(), 0, 257 * MiB), 0);
+  EXPECT_EQ(disk.surplus_copies(), (std::vector{root.path() / "set-aside-2", root.path() / "set-aside-3"}));
 }
 
 TEST_F(EtcdOnItsOwnDisk, RotIsFoundBeneathADatabaseThatIsMapped) {
