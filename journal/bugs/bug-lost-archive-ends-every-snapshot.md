@@ -1,4 +1,4 @@
-# A lost archive ends every later snapshot (open)
+# A lost archive ends every later snapshot
 
 **Found by** a model that tested the core.
 
@@ -7,6 +7,11 @@
 
 **Cause.** A snapshot needs the records of every tick from 0, and a gateway answers 503 for ever for those of a lost archive.
 
-**An untried fix.** Let the log give an archive up, as it does a saved tick, and write the snapshot with a named gap in its records.
+**Fix.** `/v1/snapshot/records` goes on after an archive of which every store that the run still lists has said that it has no sound copy. The gateway logs `archive_lost`. The snapshot has all that the run has,
+and counts as complete, as a branch's does without the records from before its origin. A stream of those ticks still gets 503. A store that is only away is still waited for.
 
-**Test.** `tests/known_issues/test_lost_archive.py`.
+The log does not give the archive up, since a disk that has it may yet come back.
+
+**Test.** `tests/cluster/test_lost_archive.py`.
+
+**Cost.** `snapshot --stores` cannot know that no other disk has the archive, and still exits with 1.

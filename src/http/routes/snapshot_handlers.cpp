@@ -27,7 +27,7 @@ Task<Response> get_chunk(Services& services, const Request& request) {
 }
 
 Task<Response> get_records(Services& services, const Request& request) {
-  const gateway::Request ask = gateway::AskRecords{request.integer("from", 0, kLastPossibleTick)};
+  const gateway::Request ask = gateway::AskRecords{request.integer("from", 0, kLastPossibleTick), true};
   const auto reply = co_await services.gateway.ask(ask, request.is_abandoned);
   std::string lines;
   for (const protocol::TickRecord& record : reply->get<protocol::Records>().records)

@@ -22,9 +22,9 @@ const ArchiveRef* archive_of(const ArchiveReader::Subject& subject, const RunMet
 
 }  // namespace
 
-void ArchiveReader::ask(Instant now, RequestId request, Subject subject, Answers& answers) {
+void ArchiveReader::ask(Instant now, RequestId request, Subject subject, Answers& answers, bool skips_lost) {
   if (waiters_.size() >= kMostWaiters) return answers.push_back(unavailable(request, "too many readers of archives"));
-  waiters_.push_back({request, subject, now + kArchiveTimeout});
+  waiters_.push_back({request, subject, now + kArchiveTimeout, skips_lost});
   next_look_ = now;
 }
 
@@ -52,8 +52,14 @@ bool ArchiveReader::answer(const Waiter& waiter, const RunMetadata& metadata, An
   if (!ref) return false;
   const auto archive = std::ranges::find(opened_, ref->chunk.name, &Opened::name);
   if (archive == opened_.end()) {
-    fetcher_.want(ref->chunk, metadata.stores);
-    return false;
+    // It goes on naming the stores that the run does without.
+    ChunkRef chunk = ref->chunk;
+    std::erase_if(chunk.stores,
+                  [&](StoreId store) { return std::ranges::count(metadata.stores, store, &StoreLocation::id) == 0; });
+    fetcher_.want(chunk, metadata.stores);
+    if (!waiter.skips_lost || std::ranges::count(fetcher_.lost(), chunk.name) == 0) return false;
+    skipping_.emplace_back(waiter.request, last_standing_tick(metadata.builds, *ref) + 1);
+    return true;
   }
   answers.push_back({{waiter.request}, read(*archive, waiter.subject)});
   return true;

@@ -16,8 +16,11 @@ class ArchiveReader {
 
   explicit ArchiveReader(std::string machine) : fetcher_(std::move(machine), Fetcher::Urgency::background) {}
 
-  void ask(Instant now, RequestId request, Subject subject, Answers& answers);
+  void ask(Instant now, RequestId request, Subject subject, Answers& answers, bool skips_lost = false);
   Instant advance(Instant now, const RunMetadata& metadata, Effects& effects, Answers& answers);
+
+  /// The requests that skip lost records and have met some, each with the tick after those. They have had no answer.
+  std::vector<std::pair<RequestId, Tick>> take_skipping() { return std::exchange(skipping_, {}); }
 
   Fetcher& fetcher() { return fetcher_; }
 
@@ -26,6 +29,7 @@ class ArchiveReader {
     RequestId request{};
     Subject subject;
     Instant deadline;
+    bool skips_lost = false;
   };
 
   struct Opened {
@@ -41,6 +45,7 @@ class ArchiveReader {
 
   Fetcher fetcher_;
   std::vector<Waiter> waiters_;
+  std::vector<std::pair<RequestId, Tick>> skipping_;
   std::deque<Opened> opened_;
   /// How many the run had when those were opened. A further one may have withdrawn some of their records.
   std::size_t builds_ = 0;

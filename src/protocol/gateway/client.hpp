@@ -34,6 +34,8 @@ struct AskTable {
 /// replayed gives its original record.
 struct AskRecords {
   Tick from = 0;
+  /// If every store of an archive has lost it, the answer begins after its ticks. Otherwise it is a Refusal.
+  bool skips_lost = false;
 };
 
 /// Answered with Done once the gateway's log holds all that any gateway could show when this was asked. Until then,

@@ -267,7 +267,12 @@ Instant Gateway::read_archives(Instant now) {
     next_own_read_ = now + kArchiveTimeout;
     archives_.ask(now, kOwnRequest, *tick, answers_);
   }
-  const Instant next = archives_.advance(now, state_.metadata(), effects_, answers_);
+  Instant next = archives_.advance(now, state_.metadata(), effects_, answers_);
+  for (const auto& [request, tick] : archives_.take_skipping()) {
+    effects_.warn("archive_lost", fmt::format("no store has the records that end with tick {}", tick - 1));
+    ask_records(now, request, tick, true);
+    next = now;
+  }
   std::erase_if(answers_, [&](const Answer& answer) {
     if (std::ranges::count(answer.requests, kOwnRequest) == 0) return false;
     const auto* found = std::get_if<Records>(&answer.result);
@@ -357,7 +362,7 @@ void Gateway::ask(Instant now, RequestId request, Request what) {
       Overloaded{
           [&](const AskCells& query) { ask_cells(now, request, query); },
           [&](const AskTable& table) { ask_table(now, request, table.epoch); },
-          [&](const AskRecords& records) { ask_records(now, request, records.from); },
+          [&](const AskRecords& records) { ask_records(now, request, records.from, records.skips_lost); },
           [&](AskNews) { ask_news(now, request); },
           [&](AskExcerpt excerpt) { ask_excerpt(now, request, excerpt.tick); },
           [&](const AskChunk& chunk) { checkpoints_.ask(now, request, chunk.name, state_.metadata(), answers_); },
@@ -412,9 +417,9 @@ void Gateway::ask_excerpt(Instant now, RequestId request, Tick tick) {
   answers_.push_back({{request}, std::move(excerpt)});
 }
 
-void Gateway::ask_records(Instant now, RequestId request, Tick from) {
+void Gateway::ask_records(Instant now, RequestId request, Tick from, bool skips_lost) {
   from = std::max(from, state_.metadata().first_recorded_tick());
-  if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_);
+  if (from < ticks_.first_held()) return archives_.ask(now, request, from, answers_, skips_lost);
   Records found;
   for (Tick tick = from; tick <= ticks_.highest() && tick - from < kRecordsInAnswer; ++tick) {
     found.records.push_back(*ticks_.find(tick));

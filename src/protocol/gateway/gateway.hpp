@@ -102,7 +102,7 @@ class Gateway : public StateMachine {
   void ask_table(Instant now, RequestId request, std::optional<Epoch> epoch);
   void ask_news(Instant now, RequestId request);
   void ask_excerpt(Instant now, RequestId request, Tick tick);
-  void ask_records(Instant now, RequestId request, Tick from);
+  void ask_records(Instant now, RequestId request, Tick from, bool skips_lost);
 
   void note_highest_record();
   void note_latest(Instant now);
