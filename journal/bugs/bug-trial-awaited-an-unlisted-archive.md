@@ -12,4 +12,4 @@ That the failed run had such a takeover is inferred. By reading, we found no way
 **Fix.** The trials of stores now ask `verify` which files the log lists. They demand a listed checkpoint and archive at least as new as any on a disk, so a product that never listed one would still fail.
 Four more trials shared the mistake, once they ran for 1,024 entries. So did `test_a_stream_of_ticks_whose_archive_is_lost_gets_503`.
 
-**Left as it is.** Each such takeover leaves one archive's file on up to three disks.
+[The file is now removed](bug-unlisted-archive-stays-for-good.md).

@@ -47,20 +47,6 @@ run for 10s
 expect gateway0 -> client Cells
 """
 
-TAKEOVER_DURING_AN_ARCHIVE = """
-start scenarios/one-fire.toml workers=1 coordinators=2 archive-every=20
-drop coordinator0 -> store1 ChunkPart, coordinator0 -> store2 ChunkPart
-run until store0 <- disk Write archive done
-run for 500ms
-crash coordinator0
-
-run until etcd commits ArchiveRef
-run for 100ms
-expect store0 <- disk Write archive done
-run for 60s
-expect store0 -> disk Remove archive
-"""
-
 
 @known("this is forbidden: etcd commits Restart", "K33: both ends of the path are evicted", strict=True)
 def test_a_drain_beside_a_cut_path_costs_no_rollback(tmp_path):
@@ -75,11 +61,6 @@ def test_a_save_waits_for_no_tick_though_a_worker_cannot_reach_the_stores(tmp_pa
 @known("expect no Tick: ", "K125: the log does not say that the cluster is leaving", strict=True)
 def test_a_new_leader_knows_that_the_cluster_was_leaving(tmp_path):
     assert_story_holds(tmp_path, TAKEOVER_WHILE_LEAVING)
-
-
-@known("disk Remove archive: 0 lines", "K120: no archive is deleted, since etcd may have lost its entry", strict=True)
-def test_an_archive_that_was_never_listed_is_removed(tmp_path):
-    assert_story_holds(tmp_path, TAKEOVER_DURING_AN_ARCHIVE)
 
 
 @known("client Cells: 0 lines", "no query is relayed, so /readyz is 503 while other windows are answered", strict=True)

@@ -44,7 +44,8 @@ ChunkPlacement::ChunkPlacement(const LeaderContext& context, ChunkCopyCounts& co
     : context_(context),
       copy_counts_(copy_counts),
       loss_guard_(loss_guard),
-      rearranged_in_(context.state().position().index) {
+      rearranged_in_(context.state().position().index),
+      archived_in_(rearranged_in_) {
   list_chunks();
   revise_assignments();
 }
@@ -66,9 +67,20 @@ std::vector<ChunkName> ChunkPlacement::surplus_of(const StoreHeartbeat& store) c
     const auto pins_it = [&](const auto& gateway) {
       return std::ranges::count(gateway.second.heartbeat.pinned_checkpoints, name.entry) > 0;
     };
-    return copy_counts_.is_settled(name) && std::ranges::none_of(context_.detector.gateways(), pins_it);
+    return (copy_counts_.is_settled(name) || is_orphan(name)) &&
+           std::ranges::none_of(context_.detector.gateways(), pins_it);
   });
   return surplus;
+}
+
+/// etcd may have lost an entry that listed it. But no log with that entry can lead the run again, once the stores have
+/// witnessed one that lists a later archive in its place.
+bool ChunkPlacement::is_orphan(const ChunkName& name) const {
+  if (name.kind != ChunkName::Kind::archive) return false;
+  const std::vector<ArchiveRef>& archives = context_.metadata().archives;
+  const auto name_of = [](const ArchiveRef& archive) -> const ChunkName& { return archive.chunk.name; };
+  const auto next = std::ranges::lower_bound(archives, name, {}, name_of);
+  return next != archives.end() && name.entry < next->chunk.name.entry && loss_guard_.is_witnessed(archived_in_);
 }
 
 void ChunkPlacement::hear(const Address& from, const ChunkPart& part) {
@@ -100,6 +112,7 @@ void ChunkPlacement::committed(const Entry& entry) {
   if (std::ranges::any_of(entry.metadata, bears_on_stores) || find_change<CheckpointOrder>(entry.schedule) != nullptr)
     revise_assignments();
   if (has_any<Rehome, Retirement>(entry)) rearranged_in_ = entry.index;
+  if (has_any<ArchiveRef>(entry)) archived_in_ = entry.index;
 }
 
 void ChunkPlacement::list_chunks() {

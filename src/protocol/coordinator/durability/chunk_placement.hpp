@@ -26,6 +26,8 @@ class ChunkPlacement {
   void revise_assignments();
   ChunkAssignment assignment_of(StoreId store) const;
   std::vector<ChunkName> surplus_of(const StoreHeartbeat& store) const;
+  /// Whether it is an archive that no log will list, as when its leader was deposed during the upload.
+  bool is_orphan(const ChunkName& name) const;
   void enlist(Entry& entry) const;
   /// Lists a store anew that has become lasting, or has ceased to be. Returns whether it has done so.
   bool change_a_witness(Entry& entry);
@@ -58,6 +60,8 @@ class ChunkPlacement {
   u64 round_ = 0;
   /// No later entry has rehomed a chunk or retired a store.
   LogIndex rearranged_in_;
+  /// No later entry has listed an archive.
+  LogIndex archived_in_;
 };
 
 }  // namespace tickgrid::protocol
