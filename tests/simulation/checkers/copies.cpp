@@ -12,6 +12,13 @@ bool is_sound(const Drive::Files& files, const std::string& file) {
   return found != files.end() && chunk_file_damage(*parse_chunk_file_name(file), found->second.span()).empty();
 }
 
+/// An archive that the log does not list, though it lists a later one.
+bool is_never_to_be_listed(const RunMetadata& log, const ChunkName& name) {
+  const auto is_it = [&](const ArchiveRef& archive) { return archive.chunk.name == name; };
+  return name.kind == ChunkName::Kind::archive && std::ranges::none_of(log.archives, is_it) && !log.archives.empty() &&
+         log.archives.back().chunk.name.entry > name.entry;
+}
+
 }  // namespace
 
 CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(cluster), log_(log) {
@@ -27,6 +34,7 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       }
       synced_[file].erase(store);
       if (!log_is_true || is_surplus(store, file)) return;
+      if (is_never_to_be_listed(log_.metadata(), key->name)) return;
       const auto is_of = [&](const Manifest* manifest) { return manifest->order == key->name.entry; };
       demand(
           key->name.kind == ChunkName::Kind::checkpoint && std::ranges::none_of(log_.metadata().checkpoints(), is_of),
