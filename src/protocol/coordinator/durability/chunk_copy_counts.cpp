@@ -295,6 +295,12 @@ bool ChunkCopyCounts::is_stuck(Instant now, const Copy& copy) const {
 }
 
 void ChunkCopyCounts::note_stuck_stores(Instant now) {
+  // One that has caught up, or comes back after it was given up, is waited for again.
+  erase_if(stuck_at_, [&](const auto& stuck) {
+    const Testimony& store = testimony_of(stuck.first);
+    const bool has_caught_up = store.process && store.assignment >= listed_in_ && store.shortfalls.empty();
+    return has_caught_up || store.standing == Standing::gone;
+  });
   for (const Chunk& chunk : unsettled_chunks() | std::views::values) {
     for (const Copy& copy : chunk.copies) {
       if (chunk.use == Use::saved && is_stuck(now, copy)) stuck_at_[copy.store] = now;
@@ -396,7 +402,8 @@ void ChunkCopyCounts::recount(Instant now, const ChunkName& name, Chunk& chunk, 
   }
   const bool has_source = std::ranges::count(chunk.copies, State::held, &Copy::state) > 0;
   for (Copy& copy : chunk.copies) {
-    if (copy.state == State::held || !has_source || copy.excused_at == kNever) copy.excused_at = now;
+    if (copy.state == State::held || !has_source || copy.standing == Standing::gone || copy.excused_at == kNever)
+      copy.excused_at = now;
     copy.is_overdue =
         idle_for(now, copy) > (is_awaited && chunk.copies.size() < kCopies + 2 ? kLongestAwaitedFetch : kLongestFetch);
     copy.is_overdue |= is_awaited && has_source && copy.state == State::out_of_reach;
