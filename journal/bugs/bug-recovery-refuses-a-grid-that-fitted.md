@@ -1,4 +1,4 @@
-# Recovery refuses a grid that the same workers have just held (open)
+# Recovery refuses a grid that the same workers have just held
 
 **Found by** a model that tested the reserve and the memory limit.
 
@@ -6,6 +6,13 @@
 
 **Cause.** Whether the grid fits is estimated twice, against one threshold. `Sealer::check_memory` weighs the balancer's forecast, and `Recovery` the manifest's load, which is about 1% more. Which term differs was not traced.
 
-**An untried fix.** Work that has fitted needs no forecast. Apply `repeats_ticks_that_fitted` to every rollback whose workers have no less memory than the last roster's.
+**Fix.** Two estimates never quite agree, and capacities change with every tick's messages, so the second judge must be the more lenient. The margins of a twentieth and a sixteenth are for growth that nobody has seen.
+A saved tick, and a tick that has been published, are now held only to the workers' own limits (`kMostFullnessToRepeat`). The sealer then judges the later ticks by its samples, as before.
 
-**Test.** `test_a_full_run_still_answers_after_a_worker_has_restarted` in `tests/known_issues/test_memory_limits.py`.
+After an overflow the capacities are lowered, and no threshold helps. The ticks that fitted were already replayed or loaded on the same workers, but only straight after the overflow. They now are whenever one of those workers
+has restarted, and no longer if it has come back smaller.
+
+**Tests.** `FullMemory.ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts` searches for the least memory that will do. Also `FullMemory.ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart`, and
+`test_a_full_run_still_answers_after_a_worker_has_restarted` in `tests/cluster/test_memory_limits.py`.
+
+**Cost.** A run that has halted for memory steps a lookahead of further ticks after a restart, while those limits allow. If they overflow, that is one more rollback.

@@ -18,7 +18,7 @@ class MemoryFit {
   /// The grid's share of the most that the workers may hold.
   double fullness() const { return grid_bytes_ / room_bytes_; }
   /// Even an empty grid needs a worker to own it.
-  bool fits() const { return workers_ > 0 && fullness() <= 1; }
+  bool fits(double most_fullness = 1) const { return workers_ > 0 && fullness() <= most_fullness; }
   /// By how much the grid could grow and still fit.
   u64 free_bytes() const;
   /// 0 if the grid fits. Otherwise, how many workers like these it takes in all to bring the fullness down to the

@@ -79,6 +79,10 @@ inline constexpr double kMostLoadToFormPairs = 0.7;
 inline constexpr double kMostLoadToKeepPairs = 0.9;
 /// Forecasts vary, so a run that has halted for memory and has gained no workers goes on only at or below this.
 inline constexpr double kMostFullnessToResume = 0.9;
+/// Up to this no worker need be beyond its own limit. A run goes on from a saved tick that is so full, and replays such
+/// ticks: the margins are for growth that nobody has seen, and two estimates of one grid never quite agree.
+inline constexpr double kMostFullnessToRepeat =
+    kUnforeseenGrowthDivisor / (kUnforeseenGrowthDivisor - 1.0) / partition::kMostFill;
 /// The operator is asked for a tenth more workers than the least, so that the run does not halt again at once.
 inline constexpr double kAdvisedFullness = 1 / 1.1;
 
@@ -92,7 +96,9 @@ static_assert(kFillingFullness < kCrowdedFullness &&
               kCapacityShareToAddWorker / partition::kMostFill < kCrowdedFullness);
 static_assert(kCrowdedFullness < kMostLoadToFormPairs && kMostLoadToFormPairs < kMostLoadToKeepPairs);
 static_assert(kMostLoadToKeepPairs < 1 && kMostFullnessToResume < 1 && kAdvisedFullness < 1);
+static_assert(kMostFullnessToRepeat > 1);
 
 inline bool is_crowded(const partition::MemoryFit& fit) { return fit.fullness() > kCrowdedFullness; }
+inline bool may_repeat(const partition::MemoryFit& fit) { return fit.fits(kMostFullnessToRepeat); }
 
 }  // namespace tickgrid::protocol

@@ -17,6 +17,59 @@ TEST(FullMemory, AFireThatStopsGrowingInTimeDoesNotHaltTheRun) {
   EXPECT_EQ(run.checker().state().schedule().generation(), Generation{1});
 }
 
+Status status_of(WatchedRun& run) { return run.cluster().posts_of(Role::gateway).front()->gateway->overview().status; }
+
+bool comes(WatchedRun& run, const std::function<bool()>& holds) {
+  return run.world().timeline.run_until(run.now() + 30s, holds);
+}
+
+void restart_a_worker(WatchedRun& run) {
+  run.plan().severity = Severity::rough;
+  const Generation generation = run.checker().state().schedule().generation();
+  run.cluster().posts_of(Role::worker).back()->process.kill();
+  EXPECT_TRUE(comes(run, [&] { return run.checker().state().schedule().generation() > generation; }))
+      << status_of(run).reason.text;
+}
+
+/// It looks for the least memory with which the run keeps going, and restarts a worker with each amount that will do.
+TEST(FullMemory, ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts) {
+  Plan plan = steady_plan(4, 30, 600);
+  plan.run.checkpoint_every = 1s;
+  u64 enough_bytes = 4 * MiB;
+  for (u64 too_few_bytes = 2 * MiB; enough_bytes - too_few_bytes > 8 * KiB;) {
+    plan.scarce_memory_bytes = (too_few_bytes + enough_bytes) / 2;
+    SCOPED_TRACE(plan.scarce_memory_bytes);
+    WatchedRun run(plan);
+    run.plan().severity = Severity::rough;
+    const auto passes = [&](Tick tick) {
+      comes(run, [&] { return run.checker().highest_published() > tick || status_of(run).phase == RunPhase::halted; });
+      return run.checker().highest_published() > tick;
+    };
+    run.world().timeline.run_until(1s, [] { return false; });
+    const bool fits = passes(35);
+    (fits ? enough_bytes : too_few_bytes) = plan.scarce_memory_bytes;
+    if (!fits) continue;
+    restart_a_worker(run);
+    EXPECT_TRUE(comes(run, [&] { return run.checker().highest_published() > 70; })) << status_of(run).reason.text;
+  }
+  EXPECT_LT(enough_bytes, 4 * MiB);
+}
+
+TEST(FullMemory, ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart) {
+  Plan plan = brief_growth_plan();
+  plan.scarce_memory_bytes = 8 * MiB;
+  WatchedRun run(plan);
+  run.plan().severity = Severity::rough;
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    SCOPED_TRACE(restarts);
+    if (restarts > 0) restart_a_worker(run);
+    run.world().timeline.run_until(run.now() + 40s, [] { return false; });
+    ASSERT_EQ(status_of(run).reason.kind, HaltReason::Kind::out_of_memory);
+    EXPECT_EQ(run.checker().state().saved_tick(), run.checker().highest_published());
+    EXPECT_TRUE(run.cluster().posts_of(Role::gateway).front()->gateway->can_answer_queries());
+  }
+}
+
 /// Its only tile keeps a memo that grows by 1 MiB in each tick.
 struct Swelling {
   static constexpr std::string_view name = "swelling";

@@ -51,6 +51,7 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
     quarantine_.add_unable_to_save(now, heartbeat.member, SlowCause::silences);
   if (!context_.is_needed(heartbeat.member)) return blocked_workers_.forget(heartbeat.member.id);
   blocked_workers_.hear(now, heartbeat);
+  sizes_[heartbeat.member.id] = heartbeat.most_input_bytes;
   const Generation generation = context_.schedule().generation();
   if (heartbeat.generation != generation) return;
   if (heartbeat.needs_load_order) send_load_order(heartbeat.member);
@@ -343,7 +344,7 @@ bool Recovery::has_workers(Instant now) {
 bool Recovery::are_dead_replaced() const {
   const Roster available = available_workers(Leavers::included);
   const Roster& roster = *context_.schedule().newest().roster;
-  return std::ranges::any_of(roster, [&](const Member& one) { return context_.detector.is_dead(one); }) &&
+  return has_lost_a_worker() &&
          std::ranges::all_of(roster, [&](const Member& one) { return find_member(available, one.id) != nullptr; });
 }
 
@@ -441,7 +442,12 @@ std::optional<Recovery::NextGeneration> Recovery::size_up_last_resort() const {
     for (partition::WorkerCapacity& worker : best.capacities)
       worker.capacity_bytes = MemoryBudget::capacity_without_messages(worker.capacity_bytes, kUsualMessageShare);
   }
-  return best.fit().fits() ? best : expected;
+  return is_worth_trying(best) ? best : expected;
+}
+
+/// The sealer judges the ticks after a saved one by what they turn out to need. An overflow has already done so.
+bool Recovery::is_worth_trying(const NextGeneration& next) const {
+  return starting_point() && !overflow_ ? may_repeat(next.fit()) : next.fit().fits();
 }
 
 std::optional<bool> Recovery::next_tick_may_fit() const {
@@ -498,21 +504,30 @@ u32 Recovery::workers_to_ask_for(const partition::MemoryFit& fit) {
 /// since they have been published and would otherwise stay unsaved. Each such replay is saved or moves the barrier
 /// back. If they are all saved, the last is still loaded, or no query could be answered.
 bool Recovery::repeats_ticks_that_fitted(const NextGeneration& next) const {
-  const Schedule& schedule = context_.schedule();
-  const auto stays = [&](const Member& member) { return find_member(next.roster, member.id) != nullptr; };
-  return overflow_ && overflow_->generation == schedule.generation() && !chunk_lost_ &&
-         (next.first_tick < overflow_->tick || (starting_point() && !only_loads_)) &&
-         std::ranges::all_of(*schedule.newest().roster, stays);
+  const auto is_as_large = [&](const Member& before) {
+    const Member* after = find_member(next.roster, before.id);
+    if (after == nullptr) return false;
+    const auto size = sizes_.find(before.id);
+    return size == sizes_.end() || context_.detector.heartbeat_of(*after)->most_input_bytes >= size->second;
+  };
+  if (!overflow_ || chunk_lost_ || !std::ranges::all_of(*context_.schedule().newest().roster, is_as_large))
+    return false;
+  const bool has_ticks = next.first_tick < overflow_->tick;
+  if (has_lost_a_worker()) return has_ticks || starting_point();
+  return overflow_->generation == context_.schedule().generation() && (has_ticks || (starting_point() && !only_loads_));
+}
+
+bool Recovery::has_lost_a_worker() const {
+  const auto is_dead = [&](const Member& member) { return context_.detector.is_dead(member); };
+  return context_.begun() && std::ranges::any_of(*context_.schedule().newest().roster, is_dead);
 }
 
 /// Whether loading the saved tick would bring back the queries, which have been without some of its tiles.
 bool Recovery::is_worth_loading(const NextGeneration& next) const {
-  const auto is_dead = [&](const Member& member) { return context_.detector.is_dead(member); };
-  if (!starting_point() || chunk_lost_ || context_.last_owed_tick() >= next.first_tick || !context_.begun() ||
-      std::ranges::none_of(*context_.schedule().newest().roster, is_dead))
+  if (!starting_point() || chunk_lost_ || context_.last_owed_tick() >= next.first_tick || !has_lost_a_worker())
     return false;
   const std::shared_ptr<const StartingLoad> load = cutter_.resting_load(*starting_point());
-  return load && partition::MemoryFit(double(load->total.bytes), next.capacities).fits();
+  return load && may_repeat({double(load->total.bytes), next.capacities});
 }
 
 bool Recovery::propose(Instant now, Entry& entry) {
@@ -529,7 +544,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   NextGeneration& next = *planned;
   // A tile that is beyond a worker's capacity may still fit in its margin, so it is tried twice.
   const HaltReason oversized = find_oversized_tile(next.load->pieces, context_.detector);
-  const bool fits = next.fit().fits() && !(oversized && attempts_ > 0);
+  const bool fits = is_worth_trying(next) && !(oversized && attempts_ > 0);
   const bool repeats = !fits && repeats_ticks_that_fitted(next);
   if (!fits && !repeats && !is_worth_loading(next)) {
     obstacle_ = {oversized ? oversized : memory_shortage(workers_to_ask_for(next.fit()), next.capacities.size()), true};
@@ -538,7 +553,7 @@ bool Recovery::propose(Instant now, Entry& entry) {
   }
   const bool only_loads = !fits && (!repeats || next.first_tick >= overflow_->tick);
   if (only_loads) next.load = cutter_.resting_load(starting_point().value());
-  if (overflow_ && next.load)
+  if (next.load && (overflow_ || !next.fit().fits()))
     partition::share_headroom(next.load->pieces, std::max(next.fit().fullness(), kCrowdedFullness), next.capacities);
   const auto table = next.load ? cutter_.table(next.load, next.roster, next.capacities) : nullptr;
   if (!table) {

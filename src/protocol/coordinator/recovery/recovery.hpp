@@ -131,6 +131,8 @@ class Recovery {
   Tick possibly_sealed_ticks() const;
   /// If not, a start from cold need not wait for the workers that are missing.
   bool could_use_more_workers() const;
+  bool is_worth_trying(const NextGeneration& next) const;
+  bool has_lost_a_worker() const;
   bool repeats_ticks_that_fitted(const NextGeneration& next) const;
   bool is_worth_loading(const NextGeneration& next) const;
   u32 workers_to_ask_for(const partition::MemoryFit& fit);
@@ -161,6 +163,8 @@ class Recovery {
   bool unpaired_ = false;
   bool leaving_ = false;
   std::shared_ptr<const StartingLoad> load_of_cut_;
+  /// How large each worker of a roster was, by WorkerHeartbeat::most_input_bytes, which follows from its limit alone.
+  std::map<WorkerId, u64> sizes_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
   /// The last generation that was proposed has no room for its first tick. It loads the saved one to answer queries.

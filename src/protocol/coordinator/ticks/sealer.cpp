@@ -392,7 +392,8 @@ bool Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   if (has_gained_memory_ && !has_joiners) workers_needed_ = 0;
   crowded_ = is_crowded(fit);
   filling_ = fit.fullness() > kFillingFullness;
-  const bool has_room = fit.fits() || has_barrier_ || tick == tried_tick_;
+  const bool is_replay = tick <= context_.must_reach() + 1;
+  const bool has_room = fit.fits() || has_barrier_ || tick == tried_tick_ || (is_replay && may_repeat(fit));
   // The ticks that are sealed may yet refute the trend, so the run halts only once it has seen them.
   const bool may_learn_more = publisher_.tick() < horizon_ - 1 || balancer_->lacks_sample();
   if (!has_room && !may_learn_more) workers_needed_ = fit.workers_needed(kAdvisedFullness);
