@@ -69,12 +69,12 @@ class TileSizes {
     return whole_ - blank_bytes / 8 * 8 + memo_bytes;
   }
   std::size_t stored(const TileRecord& tile) const { return stored(tile.blank_bytes, tile.memo_bytes); }
-  /// The memory that a tile takes. A worker has room for each tile twice, and a large memo has a third copy while it is
-  /// stepped, so it counts half as much again.
+  /// The memory that a tile takes. A worker has room for each tile twice. A large memo cannot be cut into pieces, so it
+  /// has a further copy while it is stepped, and two while it is packed or shipped, whose pages are kept as spares.
   std::size_t held(std::size_t stored_bytes) const {
     if (!varies_ || stored_bytes == whole_) return whole_;
     const std::size_t beyond_scratch = stored_bytes - std::min(stored_bytes, whole_ + kMemoScratchBytes);
-    return TileArena::loose_bytes(stored_bytes + beyond_scratch / 2);
+    return TileArena::loose_bytes(stored_bytes + beyond_scratch * 3 / 2);
   }
   std::size_t held(const TileRecord& tile) const { return held(stored(tile)); }
   std::size_t planes(std::size_t blank_bytes) const { return stored(blank_bytes, 0) - sizeof(TileRecord); }

@@ -147,9 +147,9 @@ TEST(Vetting, AMemoMustFitInTheFreeRoomAndInOneWorker) {
     room.workers = workers;
     return outcomes(vet(*hoard(), std::array{Input{10, "key", R"({"mib":4})"}}, room, kLastTick))[0];
   };
-  EXPECT_EQ(outcome_with(8 * MiB, 2), Outcome::done);
+  EXPECT_EQ(outcome_with(10 * MiB, 2), Outcome::done);
   EXPECT_EQ(outcome_with(3 * MiB, 2), Outcome::invalid);
-  EXPECT_EQ(outcome_with(8 * MiB, kAmpleBytes / (3 * MiB)), Outcome::invalid);
+  EXPECT_EQ(outcome_with(10 * MiB, kAmpleBytes / (3 * MiB)), Outcome::invalid);
 }
 
 constexpr u32 kEveryCell = 65536;
