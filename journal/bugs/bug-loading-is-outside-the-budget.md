@@ -1,4 +1,4 @@
-# Loading is outside the memory budget (open)
+# Loading is outside the memory budget
 
 **Found by** a model that tested the reserve and the memory limit.
 
@@ -7,6 +7,11 @@
 **Cause.** By reading, `MemoryBudget` counts no chunk. A loader holds up to six, and unpacks each into up to 4 MiB, while the program itself takes 26 MiB of the 32 of headroom.
 Relayed frames [have no share either](../versions-of-tiles.md), though no overrun by them has been seen.
 
-**An untried fix.** Give loading a share of the budget, and let that set how many chunks are in hand.
+**Fix.** While a worker loads, its tiles are held only once, so the chunks get the room of the second copy. A crew's get half of its room. A `Fetcher` keeps to a third of that, since as many chunks are in the job, and are unpacked.
+One chunk is always allowed, so workers of under 96 MiB cut smaller ones: a sixteenth of what they have beyond the headroom.
 
-**Test.** `test_small_workers_load_a_tick_within_their_limit` in `tests/known_issues/test_memory_limits.py`.
+Relayed frames now share the versions' room, and each gets only what the other leaves. Before, the shares added up to nine eighths.
+
+**Tests.** `test_small_workers_load_a_tick_within_their_limit` in `tests/cluster/test_memory_limits.py`, `FetcherTest.HoldsNoMoreThanItsLimitUnlessThatIsASingleChunk` and `MemoryBudget.RelayedFramesGetOnlyWhatTheVersionsLeave`.
+
+**Cost.** Small workers write up to four times as many chunks, and a crew that is short of room fetches one at a time. A worker whose versions fill their room passes on only 2 MiB of frames at once.

@@ -101,6 +101,11 @@ class MemoryBudget {
   /// Fewer bytes of messages than this fit in what the balancer leaves free, wherever they arrive.
   u64 negligible_message_bytes() const { return u64(spendable() / kNegligibleMessagesDivisor); }
 
+  /// How large it cuts its chunks. Workers that have the same limit agree on it.
+  u64 chunk_bytes() const { return std::clamp(u64(unreserved_ / kChunkDivisor), kLeastChunkBytes, kUsualChunkBytes); }
+  /// For the chunks that it has in hand while it loads a tick. It has the room of the tiles' second copy.
+  u64 loading_bytes() const { return u64(spendable() / kTileCopies); }
+
   /// How much memory should have been touched already: enough for the tiles and for the next checkpoint, whose share
   /// also serves the tiles that are made in between.
   u64 warm_bytes(u64 tile_bytes, u64 snapshot_bytes) const {
@@ -114,11 +119,13 @@ class MemoryBudget {
   u64 backlog_bytes(u64 tile_bytes, u64 received_bytes) const {
     return free_bytes(tile_bytes, received_bytes) / kBacklogDivisor + kLeastBacklogBytes;
   }
-  /// For all the frames that it is passing on for others.
-  u64 relay_bytes(u64 tile_bytes, u64 received_bytes) const {
-    return free_bytes(tile_bytes, received_bytes) / kRelayDivisor + kLeastBacklogBytes;
+  /// For all the frames that it is passing on for others, beside so much that it has `kept` within version_bytes().
+  u64 relay_bytes(u64 tile_bytes, u64 received_bytes, u64 kept_bytes) const {
+    const u64 shared = version_bytes(tile_bytes, received_bytes);
+    return std::min(free_bytes(tile_bytes, received_bytes) / kRelayDivisor, shared - std::min(shared, kept_bytes)) +
+           kLeastBacklogBytes;
   }
-  /// For the versions of its tiles, together with the frames that it keeps.
+  /// For the versions of its tiles, together with the frames that it keeps or passes on.
   u64 version_bytes(u64 tile_bytes, u64 received_bytes) const {
     return u64(double(free_bytes(tile_bytes, received_bytes)) * kVersionShare);
   }

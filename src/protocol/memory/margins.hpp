@@ -36,6 +36,12 @@ inline constexpr u64 kTlsConnectionBytes = 38 * KiB;
 
 /// A tile is held twice while a checkpoint is uploaded.
 inline constexpr double kTileCopies = 2;
+/// A chunk of a checkpoint has one part in this many of the memory beyond the headroom, within these bounds.
+inline constexpr double kChunkDivisor = 16;
+inline constexpr u64 kLeastChunkBytes = 1 * MiB;
+inline constexpr u64 kUsualChunkBytes = 4 * MiB;
+/// While some chunks are fetched, as many are in a job, and are unpacked there.
+inline constexpr u64 kLoadedChunkCopies = 3;
 /// Sent messages are held twice, because frames are kept for resending through the next tick.
 inline constexpr double kSentCopies = 2;
 /// Received messages are held three times: this tick's, the next one's, and a checkpoint's.
@@ -57,9 +63,9 @@ inline constexpr u64 kAnswerDivisor = 3;
 inline constexpr u64 kBacklogDivisor = 4;
 inline constexpr u64 kRelayDivisor = 8;
 static_assert(1.0 / kAnswerDivisor + 2.0 / kBacklogDivisor + 1.0 / kRelayDivisor <= 1);
-/// Versions of the tiles share this much of the free memory with the frames that are kept. It leaves the answers and a
-/// rebuild theirs, and one tick may still add to the tiles as much as ever. The versions then go at the next boundary,
-/// before a checkpoint needs room for those.
+/// Versions of the tiles share this much of the free memory with the frames that are kept or passed on. It leaves the
+/// answers and a rebuild theirs, and one tick may still add to the tiles as much as ever. The versions then go at the
+/// next boundary, before a checkpoint needs room for those.
 inline constexpr double kVersionShare = 1 - 1.0 / kAnswerDivisor - 1.0 / kBacklogDivisor;
 static_assert(kVersionShare + 1 / kTileCopies < 1);
 inline constexpr u64 kLeastBacklogBytes = 2 * MiB;

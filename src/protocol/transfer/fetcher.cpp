@@ -205,9 +205,15 @@ void Fetcher::begin_more(Instant now, std::size_t places) {
     const ChunkName& name = one->ref.name;
     return std::tuple(one->stuck ? one->due : Instant::min(), name.kind, -i64(raw(name.entry)));
   });
+  u64 bytes = 0;
+  for (const Fetched& chunk : fetched_) bytes += chunk.bytes.size();
+  for (const auto& [name, wanted] : wanted_) bytes += wanted.source ? wanted.ref.size : 0;
   for (Wanted* wanted : ready) {
+    if (bytes > 0 && bytes + wanted->ref.size > most_bytes_) return;
     choose_source(now, *wanted);
-    if (wanted->source && --places == 0) return;
+    if (!wanted->source) continue;
+    bytes += wanted->ref.size;
+    if (--places == 0) return;
   }
 }
 

@@ -29,6 +29,8 @@ class Fetcher {
   /// A store's first answers are lost if its link is one to this process's predecessor. With this, they are asked for
   /// once more, long before the store would count as silent.
   void expect_stale_links() { expects_stale_links_ = true; }
+  /// The chunks that are on their way or wait to be taken add up to no more than this, unless there is only one.
+  void limit_bytes(u64 bytes) { most_bytes_ = bytes; }
   void cancel(const ChunkName& name);
   void cancel_all();
 
@@ -96,6 +98,7 @@ class Fetcher {
   std::string machine_;
   Urgency urgency_;
   bool expects_stale_links_ = false;
+  u64 most_bytes_ = UINT64_MAX;
   u64 urgent_part_bytes_ = kFirstUrgentPartBytes;
   std::map<ChunkName, Wanted> wanted_;
   std::map<StoreId, Source> sources_;

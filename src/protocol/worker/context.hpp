@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "protocol/memory/margins.hpp"
 #include "protocol/roles.hpp"
 #include "protocol/tick_clock.hpp"
@@ -34,6 +36,8 @@ struct WorkerContext {
   std::vector<std::string> slow_links;  ///< see Bulletin
   /// Set if it is to keep what a lost shard could be rebuilt from.
   std::optional<Tick> saved_tick;
+  /// Of the frames that it has passed on, and that its links still hold.
+  std::shared_ptr<std::atomic<u64>> relayed_bytes = std::make_shared<std::atomic<u64>>(0);
 
   WorkerId id() const { return options.self.id; }
   ShardId shard() const { return replica.shard; }

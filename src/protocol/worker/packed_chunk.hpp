@@ -6,8 +6,6 @@
 
 namespace tickgrid::protocol {
 
-inline constexpr u64 kUsualChunkBytes = 4 * MiB;
-
 /// A chunk of a checkpoint as it is stored, with what its manifest says of it.
 struct PackedChunk {
   /// It has no stores yet, and of its name only the part.

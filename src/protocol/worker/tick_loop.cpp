@@ -77,6 +77,7 @@ TickLoop::TickLoop(const WorkerContext& context, const LiveModel& model, MemoryB
     reach_boundary();
   } else {
     phase_ = Loading{std::make_unique<Fetcher>(context.options.self.machine, Fetcher::Urgency::urgent)};
+    fetcher()->limit_bytes(budget_.loading_bytes() / kLoadedChunkCopies);
     news_ = true;
   }
 }
@@ -282,7 +283,12 @@ Instant TickLoop::advance(Instant now, AtBoundary& boundary) {
 }
 
 u64 TickLoop::relay_room_bytes() const {
-  return budget_.relay_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
+  const grid::Tiles& tiles = shard_->tiles();
+  // A step beside a version may yet copy every tile.
+  const u64 with_versions = tiles.bytes_with_versions() + (versions_.all().empty() ? 0 : tiles.bytes());
+  const u64 version_bytes = with_versions - std::min(with_versions, tiles.bytes());
+  return budget_.relay_bytes(tiles.weight(), std::max(waiting_message_bytes_, inherited_message_bytes_),
+                             version_bytes + sent_log_.bytes() + sender_.bytes_kept_before(tick_));
 }
 
 u64 TickLoop::backlog_budget_bytes() const {

@@ -52,7 +52,8 @@ Instant TickLoop::capture_beside_step(Instant now) {
 u64 TickLoop::version_room_bytes() const {
   const u64 room =
       budget_.version_bytes(shard_->tiles().weight(), std::max(waiting_message_bytes_, inherited_message_bytes_));
-  return room - std::min(room, sent_log_.bytes() + sender_.bytes_kept_before(tick_));
+  const u64 relayed_bytes = std::max<u64>(*context_.relayed_bytes, kLeastBacklogBytes) - kLeastBacklogBytes;
+  return room - std::min(room, sent_log_.bytes() + sender_.bytes_kept_before(tick_) + relayed_bytes);
 }
 
 /// A gateway asks for a tick only until the next is due, which the log says a little later.

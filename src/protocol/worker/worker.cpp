@@ -1,8 +1,6 @@
 // The worker: it follows the leader's schedule, and runs one tick loop in each generation that has it in its roster.
 #include <fmt/format.h>
 
-#include <atomic>
-
 #include "protocol/codec.hpp"
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/routing/router.hpp"
@@ -206,7 +204,7 @@ class Worker final : public StateMachine {
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Instant now, Relay relay) {
     if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
-      if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
+      if (*context_.relayed_bytes >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0, 0))) return;
       frame->batches = count_while_held(frame->batches);
     }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
@@ -219,8 +217,8 @@ class Worker final : public StateMachine {
   }
 
   Bytes count_while_held(const Bytes& batches) {
-    *relayed_bytes_ += batches.size();
-    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
+    *context_.relayed_bytes += batches.size();
+    const auto release = [batches, relayed = context_.relayed_bytes](const void*) { *relayed -= batches.size(); };
     return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 
@@ -379,9 +377,7 @@ class Worker final : public StateMachine {
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
-  /// Of the frames that it has passed on, and that its links still hold.
   RelayTurns relay_turns_{effects_};
-  std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
   u64 heartbeats_ = 0;

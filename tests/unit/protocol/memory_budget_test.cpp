@@ -26,6 +26,13 @@ TEST(MemoryBudget, ConnectionsBeyondTheHeadroomComeOutOfTheRoomForTiles) {
   EXPECT_EQ(budget.capacity_bytes(), MemoryBudget(192 * MiB, 1).capacity_bytes());
 }
 
+TEST(MemoryBudget, RelayedFramesGetOnlyWhatTheVersionsLeave) {
+  const MemoryBudget budget(1024 * MiB, 1);
+  const u64 shared_bytes = budget.version_bytes(100 * MiB, 0);
+  EXPECT_GT(budget.relay_bytes(100 * MiB, 0, 0), 64 * MiB);
+  EXPECT_EQ(budget.relay_bytes(100 * MiB, 0, shared_bytes - MiB), MiB + kLeastBacklogBytes);
+}
+
 TEST(MemoryBudget, TheGridsShareOfMessagesIsWeightedByTiles) {
   FailureDetector detector;
   detector.pass_time(Instant{});

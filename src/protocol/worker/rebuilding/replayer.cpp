@@ -38,6 +38,8 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
   }
   find_next_ranges();
   knows_chunks_ = tick_ == kNoTick || owned_next().empty();
+  // Half of the room is for the tiles' second copy, which is made only at the end.
+  fetcher_.limit_bytes(room_bytes_ / 2 / kLoadedChunkCopies);
   if (is_routed()) fetcher_.expect_stale_links();
 
   // The links to the survivors that it will send to are tried now, and not while those are waiting.

@@ -158,6 +158,22 @@ TEST_F(FetcherTest, LeavesASuspectStoreAtOnceUnlessAllAreSuspect) {
   EXPECT_TRUE(effects.sends.empty());
 }
 
+TEST_F(FetcherTest, HoldsNoMoreThanItsLimitUnlessThatIsASingleChunk) {
+  Chunk other("abc");
+  other.ref.name.part = 1;
+  fetcher.want(other.ref, kStores);
+  fetcher.limit_bytes(5);
+  asked_after(0ms);
+  EXPECT_EQ(asked, "request 0+10");
+  fetcher.handle(now, chunk.whole());
+  Effects effects;
+  fetcher.advance(now, effects);
+  EXPECT_TRUE(effects.sends.empty());
+  EXPECT_EQ(fetcher.take_fetched().size(), 1);
+  asked_after(0ms);
+  EXPECT_EQ(asked, "request 0+3");
+}
+
 TEST_F(FetcherTest, NeverHandsOverBytesThatMissTheirHash) {
   asked_after(0ms);
   ChunkPart wrong = chunk.whole();
