@@ -146,6 +146,7 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 
 Since storage version 15, an entry that adds or retires witnesses of a run that has begun has a `WitnessChange`, and an image ends with the last of them.
 It has that entry's index, how many former witnesses must witness it, the ids that joined and the locations that left. A later one with a quorum of 0 ends it.
+Also since then, a `CheckpointOrder` may end with its portions, each `[writer, place of the copyset, slices]`.
 A file `begun` has the run's id, a space, the hash of that id and a line break, both in 16 hexadecimal digits. The bare id of earlier versions is read too.
 
 | text | holds | is on |

@@ -204,6 +204,11 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A cut path or a stale link wasted a rebuild's attempts](bug-rebuilds-waste-attempts.md), and [wrong suspicion starved the saving](bug-suspicion-starves-the-saving.md)
 - [After a rebuild, the queries that were with the lost worker waited 5 s and were refused](bug-queries-wait-for-a-lost-worker.md)
 - [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
+- [An archive that no entry listed stayed for good](bug-unlisted-archive-stays-for-good.md)
+- [An export that was killed left its draft for good](bug-killed-export-leaves-its-draft.md)
+- [The copies of etcd's folder had no budget](bug-copies-of-etcd-have-no-budget.md)
+- [A save was confirmed on two disks beside a store that had recovered](bug-recovered-store-is-passed-over.md)
+- [Kept checkpoints gave way one checkpoint too soon](bug-kept-checkpoints-give-way-too-soon.md)
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)

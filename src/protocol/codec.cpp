@@ -97,6 +97,8 @@ constexpr std::size_t kSizeBefore15 = SIZE_MAX;
 template <>
 constexpr std::size_t kSizeBefore15<Beginning> = 3;
 template <>
+constexpr std::size_t kSizeBefore15<CheckpointOrder> = 6;
+template <>
 constexpr std::size_t kSizeBefore15<Excerpt> = 8;
 template <>
 constexpr std::size_t kSizeBefore15<Origin> = 3;

@@ -10,7 +10,7 @@
 namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 22;
+inline constexpr u32 kWireVersion = 23;
 /// Raised with every change to what is kept in etcd or in a chunk.
 inline constexpr u32 kStorageVersion = 15;
 /// Whatever needs nothing newer is written in this version. So a run that waits for its upgrade is not converted, and

@@ -614,8 +614,9 @@ struct StoreHeartbeat {
   std::vector<ChunkName> unassigned;
   /// How many bytes of chunks this process has taken in, from writers and from other stores.
   u64 taken_bytes = 0;
-  /// As in its last DiskResult.
+  /// As in its last DiskResult. The first is as large as can be while files may be about to go.
   u64 free_bytes = std::numeric_limits<u64>::max();
+  u64 last_free_bytes = std::numeric_limits<u64>::max();
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.

@@ -105,7 +105,7 @@ endif()
 # Stores that are lost, removed or unreadable, in a run that rests.
 add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp
                              scenarios/lost_founding_test.cpp scenarios/saved_copies_test.cpp
-                             scenarios/dispute_test.cpp)
+                             scenarios/dispute_test.cpp scenarios/full_disks_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

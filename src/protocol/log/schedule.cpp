@@ -51,6 +51,18 @@ const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];
 }
 
+std::vector<Portion> CheckpointOrder::portions_of(const Member& writer) const {
+  const auto own = std::ranges::equal_range(portions, writer.id, {}, &Portion::writer);
+  if (!own.empty()) return {own.begin(), own.end()};
+  return {{writer.id, u32(&copyset_of(writer) - copysets.data())}};
+}
+
+std::vector<Copyset> CheckpointOrder::copysets_of(const Member& writer) const {
+  std::vector<Copyset> found;
+  for (const Portion& portion : portions_of(writer)) found.push_back(copysets.at(portion.copyset));
+  return found;
+}
+
 const WriterPair* CheckpointOrder::pair_of(WorkerId writer) const {
   const auto found = std::ranges::find_if(
       pairs, [&](const WriterPair& pair) { return pair.first.worker == writer || pair.second.worker == writer; });

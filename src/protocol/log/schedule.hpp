@@ -71,6 +71,13 @@ struct WriterPair {
   Writer second;
 };
 
+/// So many of the equal slices of a writer's part go to one of an order's copysets.
+struct Portion {
+  WorkerId writer{};
+  u32 copyset = 0;
+  u32 slices = 1;
+};
+
 /// Asks each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
 /// shards and their ranges are those of tick+1. It replaces any order before it, and one without writers does only
 /// that.
@@ -84,10 +91,15 @@ struct CheckpointOrder {
   std::vector<WorkerId> writers;
   /// Their stores are in the copysets, and never in the same one.
   std::vector<WriterPair> pairs;
+  /// By ascending writer. There are none while the stores have room for whole parts.
+  std::vector<Portion> portions;
 
-  /// One on the worker's machine if there is any: a copy then costs no network, and a reload is likely to find it
-  /// there.
+  /// For a whole part. One on the worker's machine if there is any: a copy then costs no network, and a reload is
+  /// likely to find it there.
   const Copyset& copyset_of(const Member& writer) const;
+  /// Where its part goes, whole or not.
+  std::vector<Portion> portions_of(const Member& writer) const;
+  std::vector<Copyset> copysets_of(const Member& writer) const;
   /// Null if it writes alone.
   const WriterPair* pair_of(WorkerId writer) const;
   const StoreLocation& location_of(StoreId store) const;

@@ -27,8 +27,9 @@ class Disk {
 
   /// Why the last write or probe failed. Empty if none has, or if a probe has worked since.
   const std::string& problem() const { return problem_; }
-  /// As the last write or removal found it. While files are being removed, it is as large as can be.
-  u64 free_bytes() const { return removals_ > 0 ? DiskResult{}.free_bytes : free_bytes_; }
+  /// As the last write or removal found it.
+  u64 free_bytes() const { return free_bytes_; }
+  bool is_removing() const { return removals_ > 0; }
 
  private:
   struct Pending {

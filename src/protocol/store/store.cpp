@@ -146,7 +146,8 @@ class Store final : public StateMachine {
             .is_copy = options_.is_copy && !is_current(),
             .unassigned = repairer_.unassigned(),
             .taken_bytes = taken_bytes_,
-            .free_bytes = chunks_.has_queue() ? DiskResult{}.free_bytes : disk_.free_bytes()};
+            .free_bytes = chunks_.has_queue() || disk_.is_removing() ? DiskResult{}.free_bytes : disk_.free_bytes(),
+            .last_free_bytes = disk_.free_bytes()};
   }
 
   bool is_current() const { return witnessed_ && current_from_ && witnessed_->index >= *current_from_; }

@@ -11,6 +11,7 @@ namespace {
 /// Less than this crowds nobody, and leaves sooner in proportion.
 constexpr u64 kLeastSpreadBytes = 32 * MiB;
 constexpr std::size_t kFewChunks = 16;
+constexpr u64 kLeastSliceBytes = 32 * KiB;
 /// An unpaced run has no schedule to keep, so a part presses once it is this far behind its pace. Any sooner, it would
 /// put megabytes before the frames of a machine whose host has only paused it, and which could not take them anyway.
 constexpr Duration kUnpacedPatience = 4s;
@@ -51,13 +52,31 @@ void CheckpointWriter::begin_if_ordered(Instant now, grid::Shard& shard, Tick ti
   had_room_ = stored_ && !uploading() && !was_late_;
   abandon();
   shared_ = SharedPart::find(order, context_.id(), shard, ranges);
-  snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, kUsualChunkBytes);
+  targets_.clear();
+  for (const Portion& portion : order.portions_of(context_.options.self))
+    targets_.push_back({order.copysets.at(portion.copyset), portion.slices});
+  snapshot_ = shard.snapshot(shared_ ? shared_->ranges : ranges, chunk_bytes(shard));
   snapshot_tick_ = tick;
   part_ = {.order = order.id, .worker = context_.id()};
-  copyset_ = order.copyset_of(context_.options.self);
   spread_ = order.spread;
   spread_until_ = now + spread_;
   pack_more();
+}
+
+/// A part that is dealt out has no chunk larger than a slice.
+u64 CheckpointWriter::chunk_bytes(const grid::Shard& shard) const {
+  if (targets_.size() == 1) return budget_.chunk_bytes();
+  u64 slices = 0;
+  for (const Target& target : targets_) slices += target.slices;
+  const u64 bytes = shard.tiles().stored_bytes() + shard.inbox().bytes();
+  return std::clamp(bytes / slices, kLeastSliceBytes, budget_.chunk_bytes());
+}
+
+std::size_t CheckpointWriter::deal(u64 bytes) {
+  const auto target = std::ranges::min_element(
+      targets_, {}, [&](const Target& one) { return double(2 * one.given_bytes + bytes) / one.slices; });
+  target->given_bytes += bytes;
+  return target - targets_.begin();
 }
 
 void CheckpointWriter::abandon() {
@@ -96,8 +115,9 @@ void CheckpointWriter::handle(JobOutput& output) {
   ChunkRef& ref = packed->listing.ref;
   ref.name = {ChunkName::Kind::checkpoint, part_.order, is_own ? context_.id() : shared_->partner, ref.name.part};
   if (ref.size > 0) {
-    for (const StoreLocation& store : copyset_) ref.stores.push_back(store.id);
-    queued_.push_back({ref, packed->bytes});
+    const std::size_t target = deal(ref.size);
+    for (const StoreLocation& store : targets_[target].stores) ref.stores.push_back(store.id);
+    queued_.push_back({ref, packed->bytes, target});
   }
   if (!is_own) return;
   part_.chunks.push_back(std::move(packed->listing));
@@ -155,7 +175,8 @@ void CheckpointWriter::upload(const Queued& chunk, Instant last_copy_at) {
   if (shared_ && chunk.ref.name.worker == shared_->partner)
     uploader_.add_last_copy(chunk.ref, chunk.bytes, shared_->own_store);
   else
-    uploader_.add(chunk.ref, chunk.bytes, copyset_, last_copy_at, shared_ ? &shared_->partner_store : nullptr);
+    uploader_.add(chunk.ref, chunk.bytes, targets_[chunk.target].stores, last_copy_at,
+                  shared_ ? &shared_->partner_store : nullptr);
 }
 
 void CheckpointWriter::list_shared_copies() {
@@ -242,7 +263,8 @@ void CheckpointWriter::set_windows(Instant now) {
   was_late_ |= now - kSpreadOverrun > spread_until_ && uploading();
   // The stores can fetch the last copies from each other, or leave out a store, and so go round a slow link.
   const auto is_slow = [&](const auto& process) { return context_.has_slow_link(process.machine); };
-  const bool has_slow_way = is_slow(context_.options.self) || std::ranges::any_of(copyset_, is_slow);
+  const auto has_slow_store = [&](const Target& target) { return std::ranges::any_of(target.stores, is_slow); };
+  const bool has_slow_way = is_slow(context_.options.self) || std::ranges::any_of(targets_, has_slow_store);
   uploader_.keep_last_copies_until(has_slow_way ? Instant::min() : floor_->lags_at());
 
   // A machine that is being emptied for its slow link needs that for the moves. The order will be given again.

@@ -65,8 +65,18 @@ class CheckpointWriter {
   struct Queued {
     ChunkRef ref;
     Bytes bytes;
+    std::size_t target = 0;
+  };
+  /// A copyset that gets so many slices of the part.
+  struct Target {
+    Copyset stores;
+    u32 slices = 0;
+    u64 given_bytes = 0;
   };
 
+  u64 chunk_bytes(const grid::Shard& shard) const;
+  /// Gives so many bytes to the target that is furthest behind its share, and returns its place.
+  std::size_t deal(u64 bytes);
   void pack_more();
   void set_windows(Instant now);
   /// From when on the part is sent even if the ticks have no time for it.
@@ -95,7 +105,7 @@ class CheckpointWriter {
   Uploader uploader_;
 
   PartStored part_;
-  Copyset copyset_;
+  std::vector<Target> targets_;
   std::shared_ptr<grid::Snapshot> snapshot_;  ///< until all its chunks are packed
   Tick snapshot_tick_ = kNoTick;
   bool packs_at_once_ = false;

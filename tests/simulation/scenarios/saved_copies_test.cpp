@@ -265,6 +265,20 @@ TEST(KeptCheckpoints, GiveWayBeforeADiskIsFull) {
   EXPECT_GE(run.metadata().kept.size(), 2);
 }
 
+TEST(KeptCheckpoints, DoNotGiveWayToASaveThatIsOnTheDisksAlready) {
+  Plan plan = plan_for({3, 1}, 40);
+  plan.run.keep_every = 10;
+  SavingRun run(plan);
+  for (Post* store : run.cluster().posts_of(Role::store)) store->drive->capacity = 13 * run.announced()->bytes() / 2;
+  ASSERT_TRUE(run.comes([&] { return run.metadata().kept.size() == 5; }));
+  std::size_t fewest = 5;
+  EXPECT_TRUE(run.comes([&] {
+    fewest = std::min(fewest, run.metadata().kept.size());
+    return run.metadata().witnessed.saved_tick > 200;
+  }));
+  EXPECT_EQ(fewest, 5);
+}
+
 TEST(KeptCheckpoints, GiveWayWhenOtherFilesHaveFilledEveryDisk) {
   for (const bool are_asked_for : {false, true}) {
     SCOPED_TRACE(are_asked_for);

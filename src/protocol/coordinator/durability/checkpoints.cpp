@@ -4,6 +4,7 @@
 
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
+#include "protocol/coordinator/durability/dealing.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
 #include "protocol/timing/leader.hpp"
 #include "protocol/timing/storage.hpp"
@@ -20,6 +21,8 @@ constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tr
 constexpr u64 kLeastProgressBytes = 128 * KiB;
 constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
+/// After a manifest, for the previous checkpoint or a kept one to go from disks on which the next would not fit.
+constexpr Duration kWaitForRoom = 3s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
 constexpr Backoff kTimeouts{.first = kCheckpointTimeout, .most_doublings = 6};
@@ -173,7 +176,12 @@ void Checkpoints::drop_kept_checkpoints(Instant now, Entry& entry) {
     if (!context_.detector.has_given_up_on(store.id)) free_bytes[store.id] = std::numeric_limits<u64>::max();
   }
   for (const auto& [id, heard] : context_.detector.stores()) {
-    if (heard.heartbeat.assignment >= expired_in_) free_bytes[id] = heard.heartbeat.free_bytes;
+    const StoreHeartbeat& store = heard.heartbeat;
+    if (store.assignment < expired_in_) continue;
+    // What it has of the save under way needs no further room.
+    const bool is_counted = current_ && current_->taken_before.contains(id) && store.problem.empty();
+    const u64 taken = is_counted ? store.taken_bytes - std::min(store.taken_bytes, current_->taken_before.at(id)) : 0;
+    free_bytes[id] = std::max(store.free_bytes, store.free_bytes + taken);
   }
   std::optional<Expiry> expiry = plan_expiry(context_.options, context_.metadata(), free_bytes);
   if (!expiry) return;
@@ -234,6 +242,7 @@ void Checkpoints::save(Instant now, Entry& entry) {
     const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger() || holds_ticks;
     if (!may_replace || awaits_word) return;
     if (!write_manifest(entry)) return;
+    wrote_manifest_at_ = now;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
@@ -327,12 +336,13 @@ void Checkpoints::note_trouble(Instant now) {
 
 bool Checkpoints::stores_are_proven(Instant now, const Member& writer) const {
   if (!current_) return false;
-  const Copyset& stores = current_->order.copyset_of(writer);
   const auto was_troubled = [&](const StoreLocation& store) {
     return troubled_at_.contains(store.id) && now < troubled_at_.at(store.id) + kAfterStoresRecover;
   };
   // A leader that doubts its log takes no note of trouble.
-  return keeps_up(stores) && std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+  return std::ranges::all_of(current_->order.copysets_of(writer), [&](const Copyset& stores) {
+    return keeps_up(stores) && std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+  });
 }
 
 bool Checkpoints::is_proven(const Copyset& stores) const {
@@ -365,8 +375,9 @@ void Checkpoints::examine_slow_writers(Instant now) {
       continue;
     if (quarantine_.paths().to_stores(now, heartbeat->member, context_.detector) == PathTests::Reach::none)
       current_->cut_off.insert(writer);
-    const Copyset& stores = current_->order.copyset_of(heartbeat->member);
-    if (!is_proven(stores) && std::ranges::count(unproven, stores) == 0) unproven.push_back(stores);
+    for (const Copyset& stores : current_->order.copysets_of(heartbeat->member)) {
+      if (!is_proven(stores) && std::ranges::count(unproven, stores) == 0) unproven.push_back(stores);
+    }
   }
   // Writers that got stuck later may have other stores.
   if (current_->proof && current_->proof->is_over(now)) current_->proof.reset();
@@ -376,8 +387,9 @@ void Checkpoints::examine_slow_writers(Instant now) {
 void Checkpoints::probe_stores(Instant now) {
   std::vector<Copyset> silent;
   for (const Member& writer : stuck_writers(now)) {
-    const Copyset& stores = current_->order.copyset_of(writer);
-    if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+    for (const Copyset& stores : current_->order.copysets_of(writer)) {
+      if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+    }
   }
   keep_probing(now, current_->probe, std::move(silent));
 }
@@ -393,7 +405,8 @@ std::vector<Copyset> Checkpoints::working_copysets() const {
   std::ranges::copy_if(current_->order.copysets, std::back_inserter(working), [&](const Copyset& stores) {
     return std::ranges::any_of(current_->parts, [&](const auto& part) {
       const WorkerHeartbeat* heartbeat = heartbeat_of(part.first);
-      return heartbeat != nullptr && has_bytes(part.second) && current_->order.copyset_of(heartbeat->member) == stores;
+      return heartbeat != nullptr && has_bytes(part.second) &&
+             std::ranges::count(current_->order.copysets_of(heartbeat->member), stores) > 0;
     });
   });
   return working;
@@ -406,10 +419,12 @@ void Checkpoints::blame(Instant now, Roster stuck) {
   if (stuck.empty()) return;
   std::vector<Copyset> working = working_copysets();
   const auto took_probe = [&](const Member& worker) {
-    return current_->probe.value().clears(now, current_->order.copyset_of(worker));
+    return std::ranges::all_of(current_->order.copysets_of(worker),
+                               [&](const Copyset& stores) { return current_->probe.value().clears(now, stores); });
   };
   const auto took_part = [&](const Member& worker) {
-    return std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
+    return std::ranges::all_of(current_->order.copysets_of(worker),
+                               [&](const Copyset& stores) { return std::ranges::count(working, stores) > 0; });
   };
   const bool are_few = 2 * stuck.size() <= context_.detector.workers().size();
   const auto is_excused = [&](const Member& worker) {
@@ -623,7 +638,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
     return;
   if (order.copysets.empty()) return;
-  begin(now, std::move(order));
+  if (!begin(now, std::move(order))) return;
   due_at_ -= std::min(waited, now - std::min(since, now));
   entry.schedule.emplace_back(current_->order);
 }
@@ -640,12 +655,18 @@ bool Checkpoints::waits_for_newer_tick(Instant now, Instant reached_at) {
   return reached_at < due_at_ + longest_wait_of(context_.options.checkpoint_every);
 }
 
-void Checkpoints::begin(Instant now, CheckpointOrder order) {
+bool Checkpoints::begin(Instant now, CheckpointOrder order) {
   const bool is_trial = !trial_.empty() && std::ranges::includes(stores_in(order.copysets), stores_in(trial_));
   if (is_trial) order.copysets = trial_;
+  const bool has_room = deal_by_room(context_, order, [&](u32 more) {
+    return is_trial ? std::vector<Copyset>{}
+                    : flapping_.leave_out_of(context_, choose_copysets(context_, failures_ + more));
+  });
+  if (!has_room && now < wrote_manifest_at_ + kWaitForRoom) return false;
   trial_.clear();
   const Tick tick = order.tick;
   current_ = UnderWay{.order = std::move(order), .is_trial = is_trial};
+  for (const auto& [id, heard] : context_.detector.stores()) current_->taken_before[id] = heard.heartbeat.taken_bytes;
   observe_saved_tick();
   if (!current_->summary && publisher_.tick() == tick)
     observe(
@@ -654,6 +675,7 @@ void Checkpoints::begin(Instant now, CheckpointOrder order) {
   ordered_at_ = workable_at_ = progressed_at_ = now;
   due_at_ = now + context_.options.checkpoint_every;
   owed_at_ = std::min(owed_at_, now + current_->order.spread);
+  return true;
 }
 
 }  // namespace tickgrid::protocol

@@ -67,6 +67,8 @@ class Checkpoints {
     std::map<WorkerId, PartStored> parts;
     /// Those that the parts name, or that have taken the `proof`.
     std::set<StoreId> proven_stores;
+    /// StoreHeartbeat::taken_bytes when it was ordered.
+    std::map<StoreId, u64> taken_before;
     /// Once it is being written: the manifest, without the chunks that earlier entries have.
     std::optional<Manifest> unwritten;
     std::optional<Retention> retention;
@@ -117,7 +119,8 @@ class Checkpoints {
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
   void drop_kept_checkpoints(Instant now, Entry& entry);
-  void begin(Instant now, CheckpointOrder order);
+  /// Returns false if the order is put off.
+  bool begin(Instant now, CheckpointOrder order);
   void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
@@ -160,6 +163,7 @@ class Checkpoints {
   Instant due_at_;
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
+  Instant wrote_manifest_at_ = Instant::min();
   Instant followed_at_ = due_at_;
   /// When the kept checkpoints are next reviewed.
   Instant expiry_due_at_ = due_at_;
