@@ -48,8 +48,9 @@ def test_a_full_run_still_answers_after_a_worker_has_restarted(up, tmp_path):
 
 
 def test_small_workers_load_a_tick_within_their_limit(up, tmp_path):
-    cluster = up(growing_disc(tmp_path, (0, 300), (200, 1369)), 4, tick_ms=20, worker_memory="52MiB", recovery=None)
-    for workers in 4, 5, 6:
+    cluster = up(growing_disc(tmp_path, (0, 300), (300, 1900)), 4, tick_ms=20, worker_memory="52MiB", recovery=None)
+    cluster.await_status("a halt for memory", is_full)
+    for workers in 5, 6, 7:
         cluster.scale(workers)
         cluster.await_status("a halt", lambda status: is_full(status) and f"has {workers};" in status["reason"])
         assert peak_mib(cluster) <= 52
