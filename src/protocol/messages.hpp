@@ -614,8 +614,9 @@ struct StoreHeartbeat {
   std::vector<ChunkName> unassigned;
   /// How many bytes of chunks this process has taken in, from writers and from other stores.
   u64 taken_bytes = 0;
-  /// As in its last DiskResult.
+  /// As in its last DiskResult. The first is as large as can be while files may be about to go.
   u64 free_bytes = std::numeric_limits<u64>::max();
+  u64 last_free_bytes = std::numeric_limits<u64>::max();
   std::optional<Duration> wall_time;  ///< as in a WorkerHeartbeat
   /// As in a GatewayHeartbeat, since the gateways may restart together with the leader.
   Tick saved_tick = kNoTick;

@@ -152,7 +152,8 @@ class Store final : public StateMachine {
             .is_copy = options_.is_copy && !is_current(),
             .unassigned = repairer_.unassigned(),
             .taken_bytes = taken_bytes_,
-            .free_bytes = chunks_.has_queue() ? DiskResult{}.free_bytes : disk_.free_bytes(),
+            .free_bytes = chunks_.has_queue() || disk_.is_removing() ? DiskResult{}.free_bytes : disk_.free_bytes(),
+            .last_free_bytes = disk_.free_bytes(),
             .wall_time = options_.wall_time ? std::optional(options_.wall_time(now_)) : std::nullopt,
             .saved_tick = saved_tick_,
             .saved_age = times_.age_after(now_, saved_tick_)};
