@@ -1,11 +1,13 @@
-# Kept messages that fill their room order no save (open)
+# Kept messages that filled their room ordered no save
 
 **Found by** a model that tested the reserve, and by another that tested the saves.
 
-**How it shows.** With `--checkpoint-every 60`, the kept messages fill their room in 13 s, and the status shows nothing. One lost worker then costs a rollback, whose logged reason is that too few workers can replay.
+**How it showed.** With `--checkpoint-every 60`, the kept messages filled their room in 13 s. One lost worker then cost a rollback, whose logged reason was that too few workers could replay.
 
-**Cause.** `Checkpoints::order` lets `workers_need_save()` hurry an order, but leaves it out of `due`.
+**Cause.** `Checkpoints::order` let a worker's need hurry an order, but not give one.
 
-**An untried fix.** Add it, unless the interval is 0, and name the missing messages in the reason.
+**Fix.** It gives one, unless the interval is 0. While some log has given way all the same, the interval is at most the usual 5 s. The reason for a rollback names the missing messages.
 
-**Test.** `test_a_loss_costs_no_rollback_however_long_the_interval_between_saves` in `tests/known_issues/test_rebuilds.py`.
+**Test.** `RebuildLimits.LogsThatFillTheirRoomOrderASave`, `...LogsThatHaveGivenWayOrderASaveToo`, and `tests/cluster/test_rebuild_limits.py`.
+
+**Cost.** A run that is short of memory saves more often than it was told to.

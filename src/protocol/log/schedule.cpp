@@ -157,7 +157,7 @@ void Schedule::cut_over(const Cutover& cutover) {
   if (!cutover.lost.empty()) {
     const auto is_lost = [&](const Member& one) { return std::ranges::count(cutover.lost, one.id) > 0; };
     edit_members([&](Roster& members) { std::erase_if(members, is_lost); });
-    checkpoint_.reset();
+    if (checkpoint_ && checkpoint_->tick >= recorded()) checkpoint_.reset();
   }
   layouts_.push_back(newest().after(cutover));
   cutovers_.push_back(cutover);

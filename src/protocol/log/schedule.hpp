@@ -34,8 +34,8 @@ struct Cutover {
   bool pauses = false;
   /// Set if a crew has rebuilt what these workers held, and keeps it. Every tick before the horizon is then recorded,
   /// and every survivor holds the last of them whole. So the epoch can begin with the horizon itself, which nobody has
-  /// stepped, and its moves ship nothing. The lost workers leave the earlier rosters too, and the checkpoint that was
-  /// ordered is void.
+  /// stepped, and its moves ship nothing. The lost workers leave the earlier rosters too. An order for a checkpoint of
+  /// that last tick is void, since its writers might take their parts before they inherit, or after.
   std::vector<WorkerId> lost;
 };
 

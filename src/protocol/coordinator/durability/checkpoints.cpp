@@ -18,6 +18,7 @@ constexpr std::string_view kStoreLeaves = "a store is leaving, and the tick is n
 constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tried";
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
+constexpr Duration kUsualInterval = 5s;
 constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
@@ -67,6 +68,12 @@ Checkpoints::Checkpoints(const LeaderContext& context, Quarantine& quarantine, c
 void Checkpoints::abandon(std::string_view why) {
   if (current_) context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
   current_.reset();
+}
+
+void Checkpoints::note_rebuild(Instant now) {
+  due_at_ = std::min(due_at_, now);
+  if (!context_.schedule().checkpoint()) abandon("a shard is being rebuilt");
+  if (current_) current_->has_outlived_rebuild = true;
 }
 
 void Checkpoints::restart(Instant now) {
@@ -132,6 +139,11 @@ bool Checkpoints::awaits(WorkerId worker) const {
          !current_->parts.contains(worker);
 }
 
+const std::map<WorkerId, PartStored>* Checkpoints::stored_parts() const {
+  const std::optional<CheckpointOrder>& logged = context_.schedule().checkpoint();
+  return current_ && logged && logged->id == current_->order.id ? &current_->parts : nullptr;
+}
+
 std::set<StoreId> Checkpoints::receiving_stores() const {
   return current_ ? stores_in(current_->order.copysets) : std::set<StoreId>{};
 }
@@ -147,9 +159,11 @@ bool Checkpoints::has_lost_its_part(WorkerId writer) const {
   const auto heard = context_.detector.workers().find(writer);
   if (heard == context_.detector.workers().end()) return context_.detector.is_dead({.id = writer});
   const WorkerHeartbeat& heartbeat = heard->second.heartbeat;
-  if (heartbeat.phase == WorkerHeartbeat::Phase::idle && !context_.is_needed(heartbeat.member)) {
+  if (!context_.is_needed(heartbeat.member)) {
     // It has left the roster. An evicted machine's upload would take longer than a new checkpoint without it.
-    return heartbeat.latest_order != current_->order.id || quarantine_.is_evicted(heartbeat.member);
+    const bool is_idle = heartbeat.phase == WorkerHeartbeat::Phase::idle;
+    if (is_idle && heartbeat.latest_order != current_->order.id) return true;
+    if ((is_idle || current_->has_outlived_rebuild) && quarantine_.is_evicted(heartbeat.member)) return true;
   }
   // The writer may have been dropped, and have joined again.
   return heartbeat_of(writer) != nullptr && heartbeat.latest_order != current_->order.id &&
@@ -247,8 +261,9 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (why == kWriterSlow) slow_writers_.insert(find_slow_writer(now).value());
     flapping_.note_failure(context_, why == kStoreRestarted ? counted() : std::vector<SyncedCopy>{});
     due_at_ = now;
+    // The run has a rebuild to make up for, which a save that pressed would slow.
+    if (why != kWriterGone || !current_->has_outlived_rebuild) ++failures_;
     abandon(why);
-    ++failures_;
     stores_have_failed_ |= why != kWriterGone && why != kWriterSlow && why != kStoreRestarted;
   }
 }
@@ -537,8 +552,22 @@ bool Checkpoints::holds_back_a_store() const {
 }
 
 bool Checkpoints::workers_need_save() const {
-  return std::ranges::any_of(context_.detector.workers(),
-                             [](const auto& worker) { return worker.second.heartbeat.needs_save; });
+  return std::ranges::any_of(context_.detector.workers(), [&](const auto& worker) {
+    const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
+    // It may not have heard of the last save yet.
+    return heartbeat.needs_save && heartbeat.rebuild_means.log_lacks_through >= context_.state().saved_tick();
+  });
+}
+
+Duration Checkpoints::interval() const {
+  const Duration every = context_.options.checkpoint_every;
+  if (every <= kUsualInterval || !context_.options.rebuilds()) return every;
+  const auto lacks_messages = [&](const Member& member) {
+    const WorkerHeartbeat* heartbeat = context_.current_heartbeat(member);
+    return heartbeat != nullptr && heartbeat->whole_tick &&
+           heartbeat->rebuild_means.log_lacks_through > context_.state().saved_tick();
+  };
+  return std::ranges::any_of(*context_.schedule().newest().roster, lacks_messages) ? kUsualInterval : every;
 }
 
 bool Checkpoints::is_waited_for() const {
@@ -588,15 +617,16 @@ void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) c
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
   hurry_if_waited_for(entry);
   const Tick saved = context_.state().saved_tick();
-  const Duration every = context_.options.checkpoint_every;
+  const Duration every = interval();
+  if (every < context_.options.checkpoint_every) due_at_ = std::min(due_at_, std::max(now, ordered_at_ + every));
   const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
   const bool is_in_arrears = now - kLongArrears > owed_at_;
   // Clients are waiting for the first replay after a death, and a checkpoint would slow it. Any further attempt does
   // save on its way, since faults that recur must not keep the run from ever saving. So does a replay that outlasts
   // its delay: only while a checkpoint is under way does PathWaits look for the machine that holds it up.
   const bool spares_replay = context_.metadata().failures.count == 1 && now - kLongestDelayForReplay < next_owed_at();
-  const bool is_time =
-      (every > Duration{} && now >= due_at_) || is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  const bool is_time = (every > Duration{} && (now >= due_at_ || workers_need_save())) ||
+                       is_due_to_be_kept(context_.options, context_.metadata(), tick);
   const bool due = awaited || (is_time && !spares_replay);
   if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
   if (tick <= saved) owed_at_ = kNever;

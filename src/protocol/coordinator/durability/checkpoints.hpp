@@ -19,11 +19,9 @@ class Checkpoints {
   Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now);
 
   void restart(Instant now);
-  /// A rebuild has made the order void. Until the next save, another would have to replay the lost shards too.
-  void note_rebuild(Instant now) {
-    abandon("a shard is being rebuilt");
-    due_at_ = std::min(due_at_, now);
-  }
+  /// The checkpoint under way goes on for as long as the lost workers' parts may come. The next is due at once, since
+  /// until then another rebuild would have to replay the lost shards too.
+  void note_rebuild(Instant now);
   void observe(Instant now, const TickRecord& record);
   void add(PartStored part);
   void handle(Instant now, const ChunkAck& ack);
@@ -42,6 +40,8 @@ class Checkpoints {
 
   /// Whether the checkpoint under way may still need something of this worker.
   bool awaits(WorkerId worker) const;
+  /// Those that it has so far, by their writers. Null unless it is the one that the log has ordered.
+  const std::map<WorkerId, PartStored>* stored_parts() const;
   std::set<StoreId> receiving_stores() const;
   /// How long the checkpoint under way has taken.
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
@@ -77,6 +77,7 @@ class Checkpoints {
     u64 arrived_bytes = 0;
     bool is_hurried = false;
     bool is_trial = false;
+    bool has_outlived_rebuild = false;
     /// For as long as writers are stuck.
     std::optional<StoreProbe> probe;
     /// For the stores of stuck writers whose links are known to be slow, if no other writer's part proves them.
@@ -112,6 +113,8 @@ class Checkpoints {
   /// The time for which it yields puts off the next order, and is no part of the arrears.
   void follow_yielding(Instant now);
   bool workers_need_save() const;
+  /// The time between checkpoints, which is no longer than usual while a rebuild would lack some worker's messages.
+  Duration interval() const;
   /// `reached_at` is when the workers would reach the tick of an order that was given now.
   bool waits_for_newer_tick(Instant now, Instant reached_at);
   void abandon(std::string_view why);
