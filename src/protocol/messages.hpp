@@ -303,6 +303,9 @@ struct RebuildMeans {
   std::vector<Incarnation> passed_over;
 };
 
+/// What a worker without a shard, which could hold these tiles, has for a replay: the room of both their copies.
+constexpr u64 idle_room_bytes(u64 tile_bytes, bool is_uploading) { return is_uploading ? tile_bytes : 2 * tile_bytes; }
+
 /// To every coordinator, four times a second, and to the leader at once when there is news.
 struct WorkerHeartbeat {
   Member member;
@@ -474,6 +477,7 @@ struct RebuildOrder {
   Generation generation{};
   /// A worker obeys once it has the log this far.
   LogIndex entry{};
+  /// That of the checkpoint under way, if the replayed shards have stored their parts of it.
   Tick saved_tick = kNoTick;
   Tick last_tick = kNoTick;
   /// The last tick that is sealed. It is set once the replay of `last_tick` has proved right.
@@ -485,7 +489,7 @@ struct RebuildOrder {
   std::vector<CrewMember> crew;
   /// The first key of each window, ascending from 0. The members take the windows in turn. Some may be empty.
   std::vector<TileKey> windows;
-  /// Only for a member of the crew that has no shard, and so no log: those after `saved_tick`, through `last_tick`.
+  /// Only for a member of the crew whose log does not go back so far: those after `saved_tick`, through `last_tick`.
   std::vector<PastTable> tables;
 
   bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
@@ -536,11 +540,15 @@ struct RebuildProgress {
   Tick replaying = kNoTick;
   Duration loading_took{};
   Duration replaying_took{};
+  /// The places of the other members whose exchange it has not heard at all.
+  std::vector<u32> unheard_members;
 };
 
 struct ReplayChunks {
   RebuildId id;
   LoadOrder order;
+  /// One for each of its chunks.
+  Ranges ranges;
 };
 
 /// The next part of a stream. If a link breaks, except at its first use, the attempt fails.
@@ -549,6 +557,7 @@ struct ReplayPart {
     log,       ///< from a shard to a member of the crew
     exchange,  ///< between members
     output,    ///< from a member to a survivor, in place of a lost shard's frames
+    pace,      ///< from a member to a shard that has more of its log to send: `through` is the tick that has begun
   };
   /// Some batches that were sent in this tick, to this group or, in an output, by it.
   struct Piece {

@@ -2,7 +2,6 @@
 
 import pytest
 from test_input_limits import small_wildfire, submit
-from test_simulated import assert_passes
 
 
 @pytest.mark.xfail(shows="assert 409 == 200", strict=False, reason="K103: no acknowledged input leaves the log")
@@ -14,8 +13,3 @@ def test_parts_that_a_client_has_sent_by_hand_take_no_room(start, tmp_path):
             break
     line = [[100 + n % 2, 100] for n in range(6000)]
     assert submit(cluster, {"kind": "firebreak", "line": line}, "later").status == 200
-
-
-@pytest.mark.xfail(shows="the workers can spare", reason="the crew needs room for three times the lost shard")
-def test_a_shard_is_rebuilt_on_workers_that_are_half_empty():
-    assert_passes("rebuild_tests", "AShardIsRebuiltOnWorkersThatAreHalfEmpty", 1)

@@ -51,21 +51,12 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
     "program, scenario",
     [
         ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasCut1TickAgoIsSoonFound"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasCut70TicksAgoIsSoonFound"),
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
     """A link that has been stalled for long may happen to break just as it is needed."""
     for seed in 1, 2, 3:
         assert_passes(program, scenario, seed)
-
-
-@pytest.mark.xfail(shows=r"\(gap_ms\)", strict=False, reason="likewise, but at these ages only with some seeds")
-@pytest.mark.parametrize("ticks, seeds", [(20, [1, 2, 3]), (40, [1, 2, 3, 5])], ids=["20", "40"])
-def test_an_older_cut_is_soon_noticed_whatever_the_seed(ticks, seeds):
-    for seed in seeds:
-        assert_passes("rebuild_tests", f"APathWithinTheCrewThatWasCut{ticks}TicksAgoIsSoonFound", seed)
 
 
 @pytest.mark.xfail(
@@ -119,13 +110,6 @@ def test_a_starved_worker_is_named_on_a_busy_host():
 )
 def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
     assert_passes("scenario_tests", "ALossyLinkCarriesAStoresCopiesWithinAMinute", 1)
-
-
-@pytest.mark.xfail(
-    shows="Value of: checkpoint_survives_its_leader", strict=True, reason="a rebuild voids the checkpoint's order"
-)
-def test_a_checkpoint_survives_its_leader_though_a_worker_stalls():
-    assert_passes("rebuild_tests", "ACheckpointSurvivesItsLeaderThoughAWorkerStalls", 1)
 
 
 @pytest.mark.xfail(

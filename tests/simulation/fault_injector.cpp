@@ -254,7 +254,8 @@ bool FaultInjector::fail_replica() {
 
 void FaultInjector::fail_stepping_worker() {
   const Schedule& schedule = checker_.state().schedule();
-  if (schedule.layouts().empty()) return;
+  // Two rebuilds at one tick may have taken all its workers out.
+  if (schedule.layouts().empty() || schedule.layouts().front().roster->empty()) return;
   Post& worker = cluster_.worker(random_.pick_from(*schedule.layouts().front().roster).id);
   world_.timeline.trace("FAULT", "{} fails", worker.process.name());
   if (random_.one_in(3)) return worker.process.pause(any_length());

@@ -52,7 +52,8 @@ inline constexpr Duration kAskOverdueAfter = 80ms;
 /// A wrong suspicion costs only some work, so it needs no more silence than this.
 inline constexpr Duration kSuspectAfter = 80ms;
 inline constexpr Duration kRepeatRebuildOrderEvery = kHeartbeatInterval;
-/// A rebuild fails if nobody has got any further for the first of these, or if it has taken the second in all.
+/// An attempt fails if nobody has got any further for the first of these. One that only spares a slow link its
+/// hand-over is given up after the second.
 inline constexpr Duration kRebuildStallsAfter = kDeadAfter + 2 * kHeartbeatInterval;
 inline constexpr Duration kLongestRebuild = 20s;
 

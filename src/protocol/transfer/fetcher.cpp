@@ -201,9 +201,11 @@ void Fetcher::begin_more(Instant now, std::size_t places) {
   const LogIndex newest = newest_within_reach();
   for (auto& [name, wanted] : wanted_)
     if (!wanted.source && now >= wanted.due && !is_replaced(name, newest)) ready.push_back(&wanted);
-  std::ranges::stable_sort(ready, {}, [](const Wanted* one) {
+  std::ranges::stable_sort(ready, {}, [&](const Wanted* one) {
     const ChunkName& name = one->ref.name;
-    return std::tuple(one->stuck ? one->due : Instant::min(), name.kind, -i64(raw(name.entry)));
+    // One writer's chunks lie on the same few stores. If all readers took the writers in turn, the rest would be idle.
+    const u32 turn = urgency_ == Urgency::urgent ? name.part : 0;
+    return std::tuple(one->stuck ? one->due : Instant::min(), name.kind, -i64(raw(name.entry)), turn);
   });
   for (Wanted* wanted : ready) {
     choose_source(now, *wanted);

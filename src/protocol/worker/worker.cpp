@@ -94,7 +94,8 @@ class Worker final : public StateMachine {
         news_ |= loop_->take_news();
       }
       const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
-      next = std::min(next, checkpoint_.advance(now, has_time));
+      const Instant uploads_at = rebuilder_.uploads_wait_until();
+      next = std::min(next, now < uploads_at ? uploads_at : checkpoint_.advance(now, has_time));
       next = std::min(next, rebuilder_.advance(now, loop_.get(), rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
@@ -165,7 +166,9 @@ class Worker final : public StateMachine {
     checkpoint_.abandon();
   }
 
-  u64 rebuild_room_bytes() const { return loop_ ? loop_->backlog_budget_bytes() : budget_.most_tile_bytes(); }
+  u64 rebuild_room_bytes() const {
+    return loop_ ? loop_->backlog_budget_bytes() : idle_room_bytes(budget_.most_tile_bytes(), checkpoint_.uploading());
+  }
 
   void receive(Instant now, Received received) {
     if (const auto* request = std::get_if<HeartbeatRequest>(&received.message); request && request->is_direct)
@@ -319,7 +322,8 @@ class Worker final : public StateMachine {
     if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
       if (!loop_->is_retired()) {
         effects_.warn("replica_dropped", "the run goes on without this replica");
-        checkpoint_.abandon();
+        // No partner writes the part of a shard that has been rebuilt.
+        if (!context_.saved_tick) checkpoint_.abandon();
       }
       loop_.reset();
       news_ = true;

@@ -7,7 +7,7 @@
 #include "protocol/timing/heartbeats.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/tree.hpp"
-#include "scenarios/watched_run.hpp"
+#include "scenarios/rebuilding_run.hpp"
 
 namespace tickgrid::sim {
 namespace {
@@ -18,57 +18,6 @@ using testing::Ge;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Le;
-
-constexpr Duration kForGood = 1h;
-
-Plan rebuilding(Plan plan) {
-  plan.run.recovery = RecoveryMode::rebuild;
-  plan.run.use_all_workers = false;
-  plan.run.always_used_workers = plan.workers;
-  plan.etcd_members = 3;
-  return plan;
-}
-
-class RebuildingRun : public WatchedRun {
- public:
-  explicit RebuildingRun(Plan plan, std::size_t first_ticks = 20) : WatchedRun(std::move(plan)) {
-    world().on_log_event = [this, others = world().on_log_event](Process& process, const LogEvent& logged) {
-      others(process, logged);
-      events[logged.event].push_back(logged.text);
-      if (logged.event == "leading") leader = &process;
-    };
-    run_ticks(first_ticks);
-  }
-
-  const Schedule& schedule() { return checker().state().schedule(); }
-  const Roster& roster() { return *schedule().newest().roster; }
-  Post& stepping(std::size_t place) { return cluster().worker(roster().at(place).id); }
-  std::size_t rebuilds() { return events["shard_rebuilt"].size(); }
-  void pass(Duration length) {
-    world().timeline.run_until(now() + length, [] { return false; });
-  }
-  void run_until(const std::function<bool()>& is_done) {
-    ensure(world().timeline.run_until(now() + 60s, is_done), "the run is stuck");
-  }
-  void run_until_saved() {
-    const Tick sealed = schedule().horizon();
-    run_until([&] { return checker().state().saved_tick() > sealed; });
-  }
-  /// Its processes stop, and its kernel answers nothing.
-  void silence(NodeId node, Duration length = kForGood) {
-    world().network.stall_node(node, length);
-    for (Post& post : cluster().posts())
-      if (post.process.node() == node) post.process.pause(length);
-  }
-  /// Compares every tick with the reference's.
-  void expect_right_ticks_without_rollback() {
-    EXPECT_EQ(schedule().generation(), Generation{1});
-    checker().conclude();
-  }
-
-  std::map<std::string_view, std::vector<std::string>> events;
-  Process* leader = nullptr;
-};
 
 TEST(Rebuild, AKilledWorkerCostsUnderASecondJustBeforeASaveAtAnyPointOfATick) {
   Plan plan = rebuilding(steady_plan(9, 24));
@@ -260,9 +209,7 @@ TEST(Rebuild, ACheckpointSurvivesItsLeader) {
   EXPECT_TRUE(checkpoint_survives_its_leader(0s, CoordinatorOptions().lead));
 }
 
-TEST(KnownIssue, ACheckpointSurvivesItsLeaderThoughAWorkerStalls) {
-  EXPECT_TRUE(checkpoint_survives_its_leader(900ms));
-}
+TEST(Rebuild, ACheckpointSurvivesItsLeaderThoughAWorkerStalls) { EXPECT_TRUE(checkpoint_survives_its_leader(900ms)); }
 
 /// Returns the longest gap. The workers are always behind, so the checkpoints are uploaded only once they are overdue.
 double stall_one_worker_after_another(RebuildingRun& run) {
@@ -335,15 +282,16 @@ TEST(Rebuild, AReplayThatDiffersEndsInARollbackWithoutAnAlarm) {
 }
 
 /// What the leader logs when one of four workers with this much memory is killed.
-auto events_after_a_kill(u64 memory_bytes) {
+auto events_after_a_kill(u64 memory_bytes, bool is_for_good = false) {
   Plan plan = rebuilding(steady_plan(4, 400));
   plan.run.use_all_workers = true;
   plan.run.checkpoint_every = 1s;
   plan.scarce_memory_bytes = memory_bytes;
   RebuildingRun run(plan);
   run.checker().worker_lost = true;
+  run.stepping(1).retired = is_for_good;
   run.stepping(1).process.kill();
-  run.run_until([&] { return run.rebuilds() > 0 || run.schedule().generation() == Generation{2}; });
+  run.run_until([&] { return run.rebuilds() > 0 || !run.events["rebuild_failed"].empty(); });
   return run.events;
 }
 
@@ -352,10 +300,10 @@ TEST(Rebuild, TheRestartedWorkerMakesUpForRoomThatTheOthersLack) {
 }
 
 TEST(Rebuild, ARollbackForLackOfRoomIsExplained) {
-  EXPECT_THAT(events_after_a_kill(48 * MiB)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
+  EXPECT_THAT(events_after_a_kill(48 * MiB, true)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
 }
 
-TEST(KnownIssue, AShardIsRebuiltOnWorkersThatAreHalfEmpty) {
+TEST(Rebuild, AShardIsRebuiltOnWorkersThatAreHalfEmpty) {
   auto events = events_after_a_kill(40 * MiB);
   EXPECT_EQ(events["shard_rebuilt"].size(), 1) << testing::PrintToString(events["rebuild_failed"]);
 }
@@ -377,6 +325,7 @@ TEST(Rebuild, ALogThatHasGivenWayEndsInARollback) {
   run.stepping(1).process.kill();
   run.run_until([&] { return run.schedule().generation() == Generation{2}; });
   EXPECT_THAT(run.events["rebuild_begun"], IsEmpty());
+  EXPECT_THAT(run.events["rebuild_failed"], Contains(HasSubstr("no longer have all that they have sent")));
 }
 
 TEST(Rebuild, ASavePressesOnlyOnceALogNearsItsBudget) {
@@ -415,6 +364,8 @@ TEST(Rebuild, ACrewThatDiesAsTheLostWorkerDidIsLeftToTheLimitOnRollbacks) {
   };
   run.run_until([&] { return !run.events["rollback_limit_reached"].empty(); });
   EXPECT_EQ(deaths_in_crews, 2);
+  EXPECT_THAT(run.events["rebuild_failed"], Contains(HasSubstr("died in the crew")));
+  EXPECT_THAT(run.events["rebuild_failed"], Contains(HasSubstr("has been rolled back already")));
   EXPECT_EQ(run.rebuilds(), 0);
 }
 
@@ -506,19 +457,12 @@ void expect_gap_beside_cut_path(std::size_t ticks_since_cut, double most_ms, std
   run.expect_right_ticks_without_rollback();
 }
 
-TEST(KnownIssue, APathWithinTheCrewThatWasCut1TickAgoIsSoonFound) { expect_gap_beside_cut_path(1, 1000); }
-TEST(KnownIssue, APathWithinTheCrewThatWasCut20TicksAgoIsSoonFound) { expect_gap_beside_cut_path(20, 1000); }
-TEST(KnownIssue, APathWithinTheCrewThatWasCut70TicksAgoIsSoonFound) { expect_gap_beside_cut_path(70, 1000); }
-
-TEST(KnownIssue, APathWithinTheCrewThatWasCut40TicksAgoIsSoonFound) {
-  for (const std::size_t ticks_before_cut : {70, 100}) expect_gap_beside_cut_path(40, 1000, ticks_before_cut);
-}
-
-TEST(Rebuild, ACutPathWithinTheCrewCostsAtMostThreeSecondsMoreAtAnyAge) {
+TEST(Rebuild, APathWithinTheCrewThatWasCutIsSoonFoundAtAnyAge) {
   for (const std::size_t ticks_since_cut : {1, 20, 40, 70}) {
     SCOPED_TRACE(ticks_since_cut);
-    expect_gap_beside_cut_path(ticks_since_cut, 1000 + 3000);
+    expect_gap_beside_cut_path(ticks_since_cut, 1000);
   }
+  expect_gap_beside_cut_path(40, 1000, 70);
 }
 
 /// Kills the worker, and returns the crew of the first attempt as soon as that has begun.
@@ -634,34 +578,35 @@ TEST(Rebuild, ASilentWorkerStaysSuspectedWhileItsNeighboursAreSlowToAnswer) {
   EXPECT_THAT(run.events["rebuild_abandoned"], IsEmpty());
 }
 
-/// The worker dies just after it has stored its part of the next save.
+/// The worker is lost just after it has stored its part of the next save, and the leader hears of that only later.
 TEST(Rebuild, AReplayThatIsWellUnderWayOutlivesALaterSave) {
   Plan plan = rebuilding(steady_plan(5, 12));
   plan.run.checkpoint_every = 40s;
   RebuildingRun run(plan);
   std::set<WorkerId> stored;
-  std::optional<Received> held;
+  std::map<WorkerId, Received> held;
   run.world().on_effects = [&, others = run.world().on_effects](Process& process, Effects& effects) {
     others(process, effects);
     std::erase_if(effects.sends, [&](const Send& send) {
       const auto* part = std::get_if<PartStored>(&send.message);
       if (part == nullptr) return false;
       stored.insert(part->worker);
-      if (part->worker == WorkerId{0}) held = Received{process.endpoint().address, send.message};
-      return part->worker == WorkerId{0};
+      held.insert_or_assign(part->worker, Received{process.endpoint().address, send.message});
+      return part->worker == WorkerId{0} || part->worker == WorkerId{2};
     });
   };
   run.run_until([&] { return stored.size() == run.roster().size(); });
   run.run_ticks(30);
-  kill_and_see_crew(run, 2);
+  run.stepping(2).process.pause(kForGood);
   run.run_until([&] { return !run.events["replay_loaded"].empty(); });
+  run.leader->deliver(held.at(WorkerId{2}));
   Tick replaying = kNoTick;
   run.watch_sends([&](const Process&, const Send& send) {
     if (const auto* progress = std::get_if<RebuildProgress>(&send.message)) replaying = progress->replaying;
   });
   run.run_until([&] { return replaying > 250; });
   run.pass(5ms);
-  run.leader->deliver(held.value());
+  run.leader->deliver(held.at(WorkerId{0}));
   run.run_until([&] { return run.checker().state().saved_tick() > 0; });
   ASSERT_THAT(run.events["replayed"], IsEmpty());
   run.run_until([&] { return run.rebuilds() == 1; });

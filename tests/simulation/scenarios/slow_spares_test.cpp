@@ -1,7 +1,6 @@
 // Whole simulated clusters that rebuild lost shards, in which an idle worker is behind a slow link.
 #include <gmock/gmock.h>
 
-#include "protocol/timing/recovery.hpp"
 #include "scenarios/capped_run.hpp"
 
 namespace tickgrid::sim {
@@ -44,7 +43,7 @@ TEST(SlowSpare, IsNamedOnceItHasBeenReplacedAndIsNotInTheNextCrew) {
   }
 }
 
-TEST(SlowSpare, CostsOneRollbackAtMostIfItIsInTheCrew) {
+TEST(SlowSpare, CostsNoRollbackIfItIsInTheCrew) {
   for (const double bytes_per_s : {2'000, 5'000, 15'000}) {
     SCOPED_TRACE(bytes_per_s);
     // So light a load leaves one worker spare.
@@ -52,14 +51,13 @@ TEST(SlowSpare, CostsOneRollbackAtMostIfItIsInTheCrew) {
     plan.run.always_used_workers = kWorkers - 1;
     plan.slowest_step /= 20;
     CappedRun run(plan);
-    run.allow_rollbacks();
     NodeId spare = 0;
     while (find_member(roster_of(run), WorkerId{spare}) != nullptr) ++spare;
     ASSERT_LT(spare, kWorkers);
     run.cap(spare, bytes_per_s);
     destroy(run, roster_of(run).at(4).id);
-    EXPECT_LT(run.run_ticks(300), in_ms(kLongestRebuild));
-    EXPECT_LE(run.events["generation_over"], 1);
+    EXPECT_LT(run.run_ticks(300), 4000);
+    EXPECT_EQ(run.events["generation_over"], 0);
     EXPECT_THAT(run.named, ElementsAre(fmt::format("node{}", spare)));
   }
 }

@@ -77,11 +77,23 @@ void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict v
   if (health.machines.contains(name) && health.machines.at(name).has_stalling_host) return;
   tighten(now, name, {.symptom = SlowCause::link, .delays_most_ticks = true, .verdict = verdict}, health, may_evict);
   Sanction& sanction = sanctions_.at({name});
+  sanction.has_failed_test = true;
   if (sanction.share == 1) return;
   sanction.cause = SlowCause::link;
   sanction.urgent = true;
   // Until some ticks have shown the link's speed, its slices are the smallest.
   sanction.slice_bytes = std::max<u64>(sanction.slice_bytes, 1);
+}
+
+std::optional<bool> Quarantine::test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
+  const std::optional<bool> passed = probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
+  if (passed == false && sanction_of({machine}) != nullptr) sanctions_.at({machine}).has_failed_test = true;
+  return passed;
+}
+
+bool Quarantine::has_failed_test(const std::string& machine) const {
+  const Sanction* sanction = sanction_of({machine});
+  return sanction != nullptr && sanction->has_failed_test;
 }
 
 void Quarantine::tighten(Instant now, const std::string& name, const MachineHealth& machine,

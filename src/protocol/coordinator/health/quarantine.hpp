@@ -39,9 +39,9 @@ class Quarantine {
   /// symptom, so its link is tested.
   void ask_for_test(const Member& worker) { untested_[worker.id] = worker; }
   /// Begins or continues the test of a link that the run may be waiting for, and returns whether it has passed.
-  std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
-    return probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
-  }
+  std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector);
+  /// Whether the machine is in quarantine, and its link has failed that test.
+  bool has_failed_test(const std::string& machine) const;
   PathTests& paths() { return paths_; }
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
@@ -111,6 +111,7 @@ class Quarantine {
     bool must_pass_probe = false;
     /// Its time is up, and its link needs no further test.
     bool link_has_passed = false;
+    bool has_failed_test = false;
   };
 
   /// Null unless one is in force.

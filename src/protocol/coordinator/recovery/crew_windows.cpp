@@ -90,4 +90,19 @@ std::vector<TileKey> cut_windows(std::span<const double> strengths, std::span<co
   return windows;
 }
 
+std::vector<TileKey> cut_windows_to_fit(std::span<const double> strengths, std::span<const double> most_shares,
+                                        std::span<const RangeLoad> pieces, std::span<const Range> chunks) {
+  std::vector<RangeLoad> only_bytes(pieces.begin(), pieces.end());
+  for (RangeLoad& piece : only_bytes) piece.cost_ns = 0;
+  const Scale bytes(only_bytes);
+  std::vector<TileKey> windows = cut_windows(strengths, pieces, chunks);
+  std::vector<double> given(strengths.size());
+  for (std::size_t window = 0; window < windows.size(); ++window) {
+    const double end = window + 1 < windows.size() ? bytes.below(windows[window + 1]) : bytes.total();
+    given[window % given.size()] += end - bytes.below(windows[window]);
+  }
+  const auto fits = [&](double weight, double most_share) { return weight <= most_share * bytes.total(); };
+  return std::ranges::equal(given, most_shares, fits) ? windows : cut_windows(most_shares, only_bytes, chunks);
+}
+
 }  // namespace tickgrid::protocol

@@ -11,4 +11,10 @@ namespace tickgrid::protocol {
 std::vector<grid::TileKey> cut_windows(std::span<const double> strengths, std::span<const partition::RangeLoad> pieces,
                                        std::span<const grid::Range> chunks);
 
+/// Like cut_windows(), unless that gives some member a larger share of the bytes than its `most_shares`. They are then
+/// divided in proportion to those, which must add up to 1 or more.
+std::vector<grid::TileKey> cut_windows_to_fit(std::span<const double> strengths, std::span<const double> most_shares,
+                                              std::span<const partition::RangeLoad> pieces,
+                                              std::span<const grid::Range> chunks);
+
 }  // namespace tickgrid::protocol

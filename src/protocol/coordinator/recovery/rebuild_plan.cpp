@@ -4,28 +4,18 @@
 
 #include <ranges>
 
+#include "protocol/coordinator/durability/copysets.hpp"
+#include "protocol/coordinator/recovery/crew.hpp"
 #include "protocol/coordinator/recovery/crew_windows.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
 
 namespace tickgrid::protocol {
 namespace {
 
-/// Every member waits for all the others in each tick, so more would add as much to the exchange as they save.
-constexpr std::size_t kMostCrew = 16;
-/// A member holds its tiles twice at the end, and before that the logs.
-constexpr u64 kCopiesInCrew = 3;
-/// A member with room for this many copies of its even share has enough, even if the logs are large and uneven.
-constexpr u64 kAmpleCopies = 8;
-/// A process that has just started adds this much of live inputs to its model while it loads.
-constexpr u64 kMostInputBytesForNewcomer = 64 * KiB;
+using Workers = std::vector<const WorkerHeartbeat*>;
 
 bool has(const Roster& workers, const Member& worker) {
   return std::ranges::count(workers, worker.incarnation, &Member::incarnation) > 0;
-}
-
-const Member* find_lost(const Roster& lost, WorkerId id) {
-  const auto found = std::ranges::find(lost, id, &Member::id);
-  return found != lost.end() ? &*found : nullptr;
 }
 
 /// The pieces, ascending, that begin in the ranges of the chosen shards.
@@ -37,102 +27,96 @@ std::vector<RangeLoad> load_of(std::span<const RangeLoad> load, const partition:
   return pieces;
 }
 
-/// Whether it is idle, and could join the roster now.
-bool is_at_hand(const LeaderContext& context, const Roster& lost, const WorkerHeartbeat& one) {
-  const WorkerId id = one.member.id;
-  const bool has_free_id = context.schedule().replicas_with(id) == nullptr || find_lost(lost, id) != nullptr;
-  return one.phase == WorkerHeartbeat::Phase::idle && !one.leaving && one.alarm.empty() && has_free_id &&
-         !context.is_needed(one.member) && context.can_hold_inputs(one) &&
-         context.detector.was_heard_lately(one.member) && context.quarantine.may_take_tiles(one.member) &&
-         !context.quarantine.is_unable_to_save(one.member) && !context.log.is_enlisting(id);
-}
+/// The workers of the first tick that is not replayed, by what a replay from the order's saved tick can have of them.
+struct Muster {
+  /// Ascending. A shard whose log is missing is replayed too, which makes again what it had sent.
+  std::vector<ShardId> replayed;
+  /// Those of the shards that are not replayed.
+  Workers sources;
+  /// Those that could be in a crew, if they are given the tables that they lack.
+  Workers able;
+  /// How many are alive, and no longer have all that they have sent.
+  std::size_t forgetful = 0;
+  std::size_t lost = 0;
+};
 
-/// What it can spare for the replay, as far as it can also keep the result.
-u64 room_of(const WorkerHeartbeat& worker) {
-  // An idle worker replays in half of its memory.
-  if (worker.phase == WorkerHeartbeat::Phase::idle) return worker.capacity_bytes / 2;
-  const u64 free_bytes = worker.capacity_bytes - std::min(worker.capacity_bytes, worker.tile_bytes);
-  return std::min(worker.rebuild_means.room_bytes, kCopiesInCrew * free_bytes);
-}
-
-/// A shard whose log is missing is replayed too, which makes again what it had sent. Returns the workers of the rest.
-std::vector<const WorkerHeartbeat*> choose_replayed(const LeaderContext& context, RebuildOrder& order) {
+Muster take_muster(const LeaderContext& context, const RebuildOrder& order) {
+  Muster muster;
   std::set<ShardId> replayed;
   for (const Member& lost : order.lost) replayed.insert(lost.shard);
   for (const Departure& departure : context.metadata().departures) {
-    if (departure.last_tick <= order.last_tick) replayed.insert(departure.shard);
+    if (order.saved_tick < departure.last_tick && departure.last_tick <= order.last_tick)
+      replayed.insert(departure.shard);
   }
-  std::vector<const WorkerHeartbeat*> sources;
   for (const Member& member : *context.schedule().layout_at(order.last_tick + 1).roster) {
     const WorkerHeartbeat* heartbeat = context.current_heartbeat(member);
-    if (heartbeat == nullptr || heartbeat->rebuild_means.log_lacks_through > order.saved_tick)
+    if (has(order.lost, member) || heartbeat == nullptr) {
+      ++muster.lost;
       replayed.insert(member.shard);
-    if (!replayed.contains(member.shard)) sources.push_back(heartbeat);
+    } else if (heartbeat->rebuild_means.log_lacks_through > order.saved_tick) {
+      ++muster.forgetful;
+      replayed.insert(member.shard);
+    } else {
+      if (!replayed.contains(member.shard)) muster.sources.push_back(heartbeat);
+      if (has(*context.schedule().newest().roster, member)) muster.able.push_back(heartbeat);
+    }
   }
-  order.replayed = {replayed.begin(), replayed.end()};
-  return sources;
+  muster.replayed = {replayed.begin(), replayed.end()};
+  return muster;
 }
 
-/// With fewer, a rollback is quicker, in which each worker replays one shard. It too must replay those that have left.
-std::size_t least_crew(const LeaderContext& context, const RebuildOrder& order) {
-  const Roster& roster = *context.schedule().layout_at(order.last_tick + 1).roster;
-  return std::max<std::size_t>(
-      1, std::ranges::count_if(roster, [&](const Member& one) { return order.replays(one.shard); }));
+bool is_newcomer(const WorkerHeartbeat& worker, const RebuildOrder& order) {
+  return worker.phase == WorkerHeartbeat::Phase::idle || worker.rebuild_means.first_tick > order.saved_tick + 1;
 }
 
-/// Every replayed tick waits for the slowest member, so machines in quarantine only make up the number, and those
-/// that are short of processor time come last. They have the most room, since the balancer has relieved them.
-std::vector<const WorkerHeartbeat*> choose_crew(const LeaderContext& context, std::vector<const WorkerHeartbeat*> crew,
-                                                const RebuildOrder& order, u64 bytes, const Roster& behind_cuts) {
-  std::erase_if(crew, [&](const WorkerHeartbeat* one) {
-    return one->rebuild_means.first_tick > order.saved_tick + 1 ||
-           !has(*context.schedule().newest().roster, one->member);
-  });
-  const auto do_without = [&](auto&& is_unwanted) {
-    if (crew.size() - std::ranges::count_if(crew, is_unwanted) >= least_crew(context, order))
-      std::erase_if(crew, is_unwanted);
+/// Whether the chunk still has a copy within reach, if only a quorum of its stores has taken it.
+bool is_within_reach(const LeaderContext& context, const Roster& lost, const ChunkRef& chunk) {
+  const auto is_sound = [&](const StoreLocation& store) {
+    return std::ranges::count(chunk.stores, store.id) > 0 && context.detector.was_heard_lately(store.id) &&
+           std::ranges::count(lost, store.machine, &Member::machine) == 0 &&
+           !context.quarantine.avoids_stores_of(store.machine);
   };
-  do_without([&](const WorkerHeartbeat* one) { return has(behind_cuts, one->member); });
-  do_without([&](const WorkerHeartbeat* one) {
-    return !context.detector.was_heard_lately(one->member) || context.quarantine.share_of(one->member) < 1;
-  });
-  do_without([&](const WorkerHeartbeat* one) { return one->leaving; });
-  const std::size_t size = std::min(crew.size(), kMostCrew);
-  std::ranges::stable_sort(crew, std::greater{}, [&](const WorkerHeartbeat* one) {
-    const RebuildMeans& means = one->rebuild_means;
-    return std::tuple(one->member.threads, std::min(room_of(*one), kAmpleCopies * bytes / size),
-                      -int{means.preempted_percent}, room_of(*one));
-  });
-  crew.resize(size);
-  return crew;
+  return chunk.size == 0 || std::ranges::count_if(context.metadata().stores, is_sound) + kQuorum > chunk.stores.size();
 }
 
-/// Whether the worker may have been lost with its machine, so lately that its heartbeats are not missed yet.
-bool may_be_lost_too(const LeaderContext& context, const Roster& lost, const Member& worker) {
-  return std::ranges::any_of(lost, [&](const Member& one) {
-    const auto heard = context.detector.workers().find(one.id);
-    const bool has_restarted =
-        heard != context.detector.workers().end() && heard->second.heartbeat.member.incarnation != one.incarnation;
-    return one.machine == worker.machine && !has_restarted;
-  });
-}
-
-/// Up to two idle workers for each that is lost fill up a crew that has `size` members. Any more would be
-/// more that may fail, and a run that has many has little to replay.
-std::vector<const WorkerHeartbeat*> choose_idle_crew(const LeaderContext& context, const Roster& lost, std::size_t size,
-                                                     u64 least_room_bytes, const Roster& behind_cuts) {
-  std::vector<const WorkerHeartbeat*> idle;
-  for (const auto& [id, heard] : context.detector.workers()) {
-    const WorkerHeartbeat& one = heard.heartbeat;
-    if (!is_at_hand(context, lost, one) || has(behind_cuts, one.member)) continue;
-    const bool is_quick = context.quarantine.share_of(one.member) >= 1 &&
-                          (one.links_ready || context.schedule().input_log_bytes() <= kMostInputBytesForNewcomer);
-    if (is_quick && room_of(one) >= least_room_bytes && !may_be_lost_too(context, lost, one.member))
-      idle.push_back(&one);
+/// A checkpoint is saved only with its slowest part, and a replay needs no more than those of the replayed shards. If
+/// those are stored, it starts from them. They are checked with the replay's last tick.
+void start_from_stored_parts(const LeaderContext& context, const std::map<WorkerId, PartStored>& parts,
+                             RebuildPlan& plan) {
+  const CheckpointOrder& checkpoint = context.schedule().checkpoint().value();
+  if (checkpoint.tick < plan.order.saved_tick || checkpoint.tick >= plan.order.last_tick) return;
+  RebuildOrder order = plan.order;
+  order.saved_tick = checkpoint.tick;
+  std::set<WorkerId> needed(checkpoint.writers.begin(), checkpoint.writers.end());
+  for (const WorkerHeartbeat* source : take_muster(context, order).sources) {
+    if (!is_newcomer(*source, order)) needed.erase(source->member.id);
   }
-  std::ranges::stable_partition(idle, &WorkerHeartbeat::links_ready);
-  idle.resize(std::min({idle.size(), 2 * lost.size(), kMostCrew - size}));
-  return idle;
+  std::vector<CheckpointChunk> chunks;
+  for (const WorkerId writer : needed) {
+    const auto part = parts.find(writer);
+    if (part == parts.end() || is_any_void(context, part->second.synced)) return;
+    for (const CheckpointChunk& chunk : part->second.chunks) {
+      if (!is_within_reach(context, order.lost, chunk.ref)) return;
+      chunks.push_back(chunk);
+    }
+  }
+  std::ranges::sort(chunks, {}, &CheckpointChunk::range);
+  plan.order = std::move(order);
+  plan.checkpoint = checkpoint.id;
+  plan.unsaved_chunks = std::move(chunks);
+}
+
+/// With a crew of fewer than the shards that it must stand in for, a rollback is quicker.
+std::string explain_small_crew(const Muster& muster, std::size_t able) {
+  if (muster.lost > kMostCrew) return fmt::format("{} workers are lost at once", muster.lost);
+  if (muster.able.size() + muster.forgetful < muster.lost)
+    return fmt::format("{} workers are lost, and only {} stay", muster.lost, muster.able.size() + muster.forgetful);
+  if (able < muster.able.size() && muster.forgetful == 0)
+    return "the survivors have joined since the saved tick, and this leader lacks the tables of the ticks before";
+  return fmt::format(
+      "{} of the workers no longer have all that they have sent since the saved tick; raise --worker-memory, or save "
+      "more often",
+      muster.forgetful);
 }
 
 /// A lost worker may have reported a tick whose frames it never sent, so the crew sends those of the `agreed` one
@@ -143,76 +127,94 @@ Tick last_tick_to_replay(const LeaderContext& context, Tick agreed) {
   return std::max(context.state().saved_tick(), all_hold_it ? agreed : agreed - 1);
 }
 
-/// Both ends of the replay count: the `pieces`, and all of the saved tick that the `sources` did not write.
-std::vector<TileKey> windows_for(const LeaderContext& context, std::span<const WorkerHeartbeat* const> sources,
-                                 std::span<const WorkerHeartbeat* const> crew, std::span<const RangeLoad> pieces) {
+/// Both ends of the replay count: the `pieces`, and all of the loaded tick that the `sources` did not write.
+std::vector<TileKey> windows_for(const Workers& crew, std::span<const RangeLoad> pieces, const Workers& sources,
+                                 std::span<const CheckpointChunk> loaded) {
+  const auto needed_bytes = double(kCopiesInCrew * partition::total_of(pieces).bytes + 1);
   std::vector<double> strengths;
-  for (const WorkerHeartbeat* member : crew) strengths.push_back(member->member.threads);
+  std::vector<double> most_shares;
+  for (const WorkerHeartbeat* member : crew) {
+    strengths.push_back(member->member.threads * std::max(1 - member->rebuild_means.preempted_percent / 100.0, 0.25));
+    most_shares.push_back(double(room_of(*member) + 1) / needed_bytes);
+  }
   std::set<WorkerId> logged;
   for (const WorkerHeartbeat* source : sources) logged.insert(source->member.id);
   std::vector<Range> chunks;
-  std::vector<RangeLoad> saved_pieces;
-  if (const std::optional<Manifest>& saved = context.metadata().saved) {
-    for (const CheckpointChunk& chunk : saved->chunks) {
-      if (logged.contains(chunk.ref.name.worker)) continue;
-      if (chunk.ref.size > 0) chunks.push_back(chunk.range);
-      saved_pieces.insert(saved_pieces.end(), chunk.load.begin(), chunk.load.end());
-    }
+  std::vector<RangeLoad> loaded_pieces;
+  for (const CheckpointChunk& chunk : loaded) {
+    if (logged.contains(chunk.ref.name.worker)) continue;
+    if (chunk.ref.size > 0) chunks.push_back(chunk.range);
+    loaded_pieces.insert(loaded_pieces.end(), chunk.load.begin(), chunk.load.end());
   }
-  return cut_windows(strengths, partition::overlay(pieces, saved_pieces), chunks);
+  return cut_windows_to_fit(strengths, most_shares, partition::overlay(pieces, loaded_pieces), chunks);
 }
 
 }  // namespace
 
-std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load, const Roster& behind_cuts,
-                                        const PastTables& past_tables, std::string& obstacle) {
-  const auto refuse = [&](std::string why) {
-    obstacle = std::move(why);
+std::span<const CheckpointChunk> RebuildPlan::chunks(const LeaderContext& context) const {
+  if (context.metadata().saved && context.state().saved_order() == checkpoint) return context.metadata().saved->chunks;
+  const std::optional<CheckpointOrder>& ordered = context.schedule().checkpoint();
+  if (unsaved_chunks && ordered && ordered->id == checkpoint) return *unsaved_chunks;
+  return {};
+}
+
+std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, const RebuildGrounds& grounds,
+                                        RebuildObstacle& obstacle) {
+  const auto refuse = [&](std::string why, bool is_harmless = false) {
+    obstacle = {std::move(why), is_harmless};
     return std::nullopt;
   };
   const Tick saved = context.state().saved_tick();
-  // A rollback undoes nothing in these cases.
-  if (agreed < context.schedule().generation_first_tick() || saved >= context.rest_tick()) return refuse("");
-  // The log says that the generation never publishes a tick which is sealed.
-  if (context.state().last_reachable_tick() < context.rest_tick()) return refuse("");
+  if (grounds.agreed < context.schedule().generation_first_tick())
+    return refuse("this generation has not stepped a tick yet", true);
+  if (saved >= context.rest_tick()) return refuse("the run rests on the saved tick", true);
+  if (context.state().last_reachable_tick() < context.rest_tick())
+    return refuse("a sealed tick does not fit in a worker's memory", true);
   RebuildPlan plan{.order = {.generation = context.schedule().generation(),
                              .entry = context.state().position().index,
                              .saved_tick = saved,
-                             .last_tick = last_tick_to_replay(context, agreed),
-                             .lost = std::move(lost)}};
+                             .last_tick = last_tick_to_replay(context, grounds.agreed),
+                             .lost = std::move(lost)},
+                   .checkpoint = context.state().saved_order()};
+  if (grounds.stored_parts != nullptr && grounds.setbacks.failures == 0)
+    start_from_stored_parts(context, *grounds.stored_parts, plan);
   RebuildOrder& order = plan.order;
-  const std::vector<const WorkerHeartbeat*> sources = choose_replayed(context, order);
-  const std::vector<RangeLoad> pieces = load_of(load, context.schedule().layout_at(order.last_tick + 1).table,
-                                                [&](ShardId shard) { return order.replays(shard); });
-  const u64 bytes = partition::total_of(pieces).bytes;
-  std::vector<const WorkerHeartbeat*> crew = choose_crew(context, sources, order, bytes, behind_cuts);
-  u64 room_bytes = 0;
-  for (const WorkerHeartbeat* member : crew) room_bytes += room_of(*member);
-  if (crew.size() < least_crew(context, order)) return refuse("too few workers are left that can replay");
-  // An idle worker that would only add speed must have ample room.
-  const bool lacks_room = room_bytes < kCopiesInCrew * bytes;
-  const u64 least_room_bytes =
-      lacks_room ? kCopiesInCrew * bytes / (crew.size() + 1) : 2 * kAmpleCopies * bytes / crew.size();
+  const Muster muster = take_muster(context, order);
+  order.replayed = muster.replayed;
+  const bool replays = order.last_tick > order.saved_tick;
+  if (replays) plan.tables = grounds.past_tables.between(order.saved_tick + 1, order.last_tick);
+  const bool takes_newcomers = !replays || !plan.tables.empty();
 
-  plan.helpers = survivors(context.schedule(), order);
-  if (order.last_tick > saved) plan.tables = past_tables.between(saved + 1, order.last_tick);
-  if (order.last_tick == saved ? lacks_room : !plan.tables.empty()) {
-    for (const WorkerHeartbeat* idle :
-         choose_idle_crew(context, order.lost, crew.size(), least_room_bytes, behind_cuts)) {
-      room_bytes += room_of(*idle);
-      crew.push_back(idle);
-      plan.idle_crew.push_back(idle->member);
-      plan.helpers.push_back(idle->member);
-    }
-  }
-  if (room_bytes < kCopiesInCrew * bytes) {
+  const std::vector<RangeLoad> pieces = load_of(grounds.load, context.schedule().layout_at(order.last_tick + 1).table,
+                                                [&](ShardId shard) { return order.replays(shard); });
+  CrewNeeds needs{.lost = order.lost,
+                  .load = partition::total_of(pieces),
+                  .least_members = std::max<std::size_t>(muster.lost + muster.forgetful, 1),
+                  .survivors = muster.able,
+                  .avoided = grounds.setbacks.avoided,
+                  .may_take_idle = takes_newcomers,
+                  .wants_idle = replays && grounds.setbacks.trusts_idle};
+  if (!takes_newcomers)
+    std::erase_if(needs.survivors, [&](const WorkerHeartbeat* one) { return is_newcomer(*one, order); });
+  if (std::min(needs.survivors.size(), kMostCrew) < needs.least_members)
+    return refuse(explain_small_crew(muster, needs.survivors.size()));
+  const Crew crew = choose_crew(context, needs);
+  if (const u64 needed_bytes = kCopiesInCrew * needs.load.bytes; crew.room_bytes < needed_bytes) {
     return refuse(
         fmt::format("the replay needs {} MiB, and the workers can spare {}; add workers, or raise --worker-memory",
-                    kCopiesInCrew * bytes / MiB + 1, room_bytes / MiB));
+                    needed_bytes / MiB + 1, crew.room_bytes / MiB));
   }
-  for (const WorkerHeartbeat* one : crew) order.crew.push_back({one->member.id, one->member.address});
-  order.windows = windows_for(context, sources, crew, pieces);
+
+  plan.helpers = survivors(context.schedule(), order);
+  plan.helpers.insert(plan.helpers.end(), crew.idle.begin(), crew.idle.end());
+  plan.load = needs.load;
+  plan.idle_crew = crew.idle;
+  plan.needs_idle = crew.needs_idle;
+  for (const WorkerHeartbeat* one : crew.members) {
+    order.crew.push_back({one->member.id, one->member.address});
+    if (is_newcomer(*one, order)) plan.newcomers.push_back(one->member);
+  }
+  order.windows = windows_for(crew.members, pieces, muster.sources, plan.chunks(context));
   return plan;
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/context.hpp"
 #include "protocol/coordinator/recovery/past_tables.hpp"
+#include "protocol/coordinator/recovery/setbacks.hpp"
 
 namespace tickgrid::protocol {
 
@@ -10,18 +11,46 @@ struct RebuildPlan {
   RebuildOrder order;
   /// All who are sent the order: every survivor, and the idle members of the crew.
   Roster helpers;
-  /// Those of the crew that have no shard, and what their order has besides.
+  /// Those of the crew that have no shard, and whether it would lack room without them.
   Roster idle_crew;
+  bool needs_idle = false;
+  /// Those of the crew whose logs do not go back far enough, and what their order has besides.
+  Roster newcomers;
   std::vector<PastTable> tables;
+  /// What the replayed shards are thought to hold.
+  RangeLoad load;
+  /// The order of the checkpoint that the crew loads. One tick may be saved twice, and cut into other chunks.
+  LogIndex checkpoint{};
+  /// Set if that is still under way: the replayed shards' chunks, ascending.
+  std::optional<std::vector<CheckpointChunk>> unsaved_chunks;
+
+  /// Of that checkpoint. There are none if another has replaced it, or if nothing is saved.
+  std::span<const CheckpointChunk> chunks(const LeaderContext& context) const;
 };
 
-/// Who could rebuild these workers' shards, and how. There is no plan if they lack logs or memory, or if a
-/// rollback would be as good. Every worker has reported `agreed`, and `load` is what the grid is thought to hold.
-/// Those `behind_cuts` are in the crew only if it would otherwise be too small, and idle workers only if `past_tables`
-/// has all that they need. Without a plan, `obstacle` says what is lacking, if anything is.
-std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, Tick agreed,
-                                        std::span<const RangeLoad> load, const Roster& behind_cuts,
-                                        const PastTables& past_tables, std::string& obstacle);
+/// What the leader knows beside its context.
+struct RebuildGrounds {
+  /// Every worker has reported it.
+  Tick agreed = kNoTick;
+  /// What the grid is thought to hold.
+  std::span<const RangeLoad> load;
+  const PastTables& past_tables;
+  /// Of the checkpoint under way, if there is one.
+  const std::map<WorkerId, PartStored>* stored_parts = nullptr;
+  const Setbacks& setbacks;
+};
+
+/// Why there is no rebuild.
+struct RebuildObstacle {
+  std::string text;
+  /// A new generation undoes no tick that a rebuild would have kept.
+  bool is_harmless = false;
+};
+
+/// Who could rebuild these workers' shards, and how. There is no plan if they lack logs or memory, or if a rollback
+/// would be as good, and `obstacle` then says which.
+std::optional<RebuildPlan> plan_rebuild(const LeaderContext& context, Roster lost, const RebuildGrounds& grounds,
+                                        RebuildObstacle& obstacle);
 
 /// The other workers that step any tick after the order's last, by ascending id.
 Roster survivors(const Schedule& schedule, const RebuildOrder& order);

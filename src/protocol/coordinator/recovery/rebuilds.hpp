@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/coordinator/health/suspicion.hpp"
 #include "protocol/coordinator/recovery/patience.hpp"
 #include "protocol/coordinator/recovery/rebuild_plan.hpp"
@@ -15,11 +16,13 @@ namespace tickgrid::protocol {
 /// again. See journal/the-crew-keeps-it.md.
 class Rebuilds {
  public:
-  Rebuilds(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, const Sealer& sealer)
+  Rebuilds(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, const Sealer& sealer,
+           const Checkpoints& checkpoints)
       : context_(context),
         quarantine_(quarantine),
         publisher_(publisher),
         sealer_(sealer),
+        checkpoints_(checkpoints),
         suspicion_(context, publisher) {}
 
   /// Begins, repeats or gives up a rebuild. The run cannot go on with the `blockers`, any more than with the dead.
@@ -32,7 +35,7 @@ class Rebuilds {
   /// Logs why no rebuild has begun, if a worker is lost.
   void explain_rollback() const;
 
-  bool is_under_way() const { return attempt_ || awaits_heartbeats_; }
+  bool is_under_way() const { return attempt_ || is_put_off_; }
   bool covers(const Member& worker) const;
   /// Whether the others have gone on in a way that the worker cannot follow.
   bool is_passed_over(const Member& worker) const { return passed_over_.contains(worker.incarnation); }
@@ -68,12 +71,17 @@ class Rebuilds {
     bool is_told_directly = false;
     /// It is in the crew, and has no shard.
     bool is_idle = false;
+    /// When it first answered.
+    Instant answered_at = kNever;
+    /// For a member of the crew. Its link is not tested again before the last of these.
+    bool has_loaded = false;
+    std::vector<u32> unheard_members;
+    Instant reported_at;
+    Instant passes_until = Instant::min();
   };
   struct Attempt {
-    RebuildOrder order;
+    RebuildPlan plan;
     std::map<Incarnation, Helper> helpers;
-    std::vector<PastTable> tables;
-    Roster idle_crew;
     /// The fingerprint of the order's last tick.
     std::optional<u64> original;
     /// Of how many later ticks the reports have been taken.
@@ -92,6 +100,7 @@ class Rebuilds {
     /// Set once it has failed.
     std::optional<Instant> ends_at;
 
+    const RebuildOrder& order() const { return plan.order; }
     bool all(auto&& holds) const {
       return std::ranges::all_of(helpers, [&](const auto& helper) { return bool(std::invoke(holds, helper.second)); });
     }
@@ -112,8 +121,13 @@ class Rebuilds {
   void note_passed_over();
   bool may_model_be_crashing() const;
   Losses find_losses(Instant now, const Roster& blockers);
-  std::optional<RebuildPlan> plan_for(const Roster& lost, std::string& obstacle) const;
-  void begin(Instant now, const Losses& losses);
+  /// Why no attempt may begin, whatever its plan. Empty if one may.
+  std::string find_refusal() const;
+  std::optional<RebuildPlan> plan_for(const Roster& lost, RebuildObstacle& obstacle) const;
+  std::optional<RebuildPlan> choose_plan(const Losses& losses);
+  void begin(Instant now, RebuildPlan chosen, const Losses& losses);
+  /// Whether the machine is being emptied for its link, and that has also failed a test. Begins one if need be.
+  bool has_slow_link(Instant now, const std::string& machine);
   void send_orders(bool is_repeat);
   void send_chunks(const Member& member, const Ranges& ranges) const;
   /// Why the attempt is of no more use, if it is not.
@@ -122,25 +136,33 @@ class Rebuilds {
   const Member* find_absent_member(Instant now) const;
   /// Those that still owe their work, and whose heartbeats have stopped.
   Roster silent_helpers() const;
+  /// Those, and the ones that are late to answer the first order. All who were lost together are found in this way.
+  Roster doubted_helpers(Instant now) const;
+  /// Fails the attempt if a path within the crew is cut, or a member has a slow link, so that the next avoids those.
+  void examine_links(Instant now);
+  const Helper& member_at(u32 place) const;
   void supervise(Instant now, const Losses& losses);
   void avoid_path(const Member& sender, const std::string& failure);
   void verify(Instant now);
   void begin_live_ticks(Instant now);
+  void fail_for_stall(Instant now);
   void fail(Instant now, const std::string& why, bool may_try_again);
 
   const LeaderContext& context_;
   Quarantine& quarantine_;
   const Publisher& publisher_;
   const Sealer& sealer_;
+  const Checkpoints& checkpoints_;
   Suspicion suspicion_;
   Patience patience_;
   PastTables past_tables_;
   std::optional<Attempt> attempt_;
-  std::string obstacle_;
+  RebuildObstacle obstacle_;
   u64 orders_ = 0;
   bool is_being_logged_ = false;
-  /// Workers are lost, and this process has started so lately that it may not have heard enough for a crew.
-  bool awaits_heartbeats_ = false;
+  /// Workers are lost, but more are still being lost, or this process has started so lately that it may not have heard
+  /// enough for a crew.
+  bool is_put_off_ = false;
   bool has_begun_ = false;
   std::set<Incarnation> passed_over_;
   /// A crew has stepped ticks in their places. Ticks that are whole no longer speak for them, so they stay suspected
@@ -148,17 +170,13 @@ class Rebuilds {
   Roster stood_in_for_;
   Tick clearing_tick_ = kNoTick;
   Instant next_review_ = kNever;
-  /// How many attempts have failed while this was the last tick that every worker had reported.
-  std::pair<Generation, Tick> failed_at_;
-  u32 failures_ = 0;
-  /// All who have been told to step the sealed ticks after it.
-  Roster live_crews_;
-  /// The ends of each link that has broken in those attempts.
-  Roster behind_cuts_;
-  /// Nothing else watches the idle members of a crew, so after any trouble at this tick it has none.
-  bool trusts_idle_ = true;
+  /// The last tick that every worker has reported.
+  std::pair<Generation, Tick> stands_at_;
+  Setbacks setbacks_;
   /// Once for each attempt, and twice if that has failed. A slow worker that has had its tries is drained.
   std::multiset<Incarnation> tried_slow_;
+  /// The machines that are being emptied for their links though those have passed a test, and when the next is due.
+  std::map<std::string, Instant> next_tests_;
 };
 
 }  // namespace tickgrid::protocol

@@ -5,11 +5,10 @@
 namespace tickgrid::protocol {
 namespace {
 
-constexpr u64 kBytesPerJob = 2 * MiB;
-/// The parts are copies, so no more are made while the links hold this much. No event says that they have sent it.
-constexpr u64 kMostUnsentBytes = 4 * MiB;
-constexpr Duration kPollUnsentEvery = 1ms;
-constexpr std::size_t kPieceAlignment = 16;
+constexpr u64 kBytesPerSlice = 2 * MiB;
+/// It is ahead of the crew by these ticks at least, and beyond them by no more than these bytes.
+constexpr Tick kLeastTicksAhead = 3;
+constexpr u64 kMostAheadBytes = 8 * MiB;
 
 /// Those items of a batch that one member of the crew takes into one group.
 struct Share {
@@ -33,40 +32,51 @@ std::vector<std::vector<Share>> share_out(const RebuildOrder& order, const LogFe
   return shares;
 }
 
+/// In the form that frames have between machines.
+grid::WeighedBatches shrink(const grid::BatchFormat& format, const Bytes& batches, bool are_tiles) {
+  if (are_tiles) return {grid::make_sparse(batches)};
+  const grid::MessageSizes sizes = format.measure(batches.span());
+  return {format.tighten(batches, sizes), sizes.weight};
+}
+
 /// One part for each member of the crew.
 std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::BatchFormat& format,
-                                      std::span<const LogFeed::Sent> all_sent, const ReplayPart& blank) {
-  std::vector<ReplayPart> parts(order.crew.size(), blank);
-  std::vector<Buffer> bodies(order.crew.size());
-  for (const LogFeed::Sent& sent : all_sent) {
+                                      std::span<const LogFeed::Sent> slice, const ReplayPart& blank) {
+  std::vector<PartBuilder> builders(order.crew.size());
+  for (const LogFeed::Sent& sent : slice) {
     const Bytes dense = grid::make_dense(sent.batches);
     const std::vector<grid::Batch> batches = format.parse(dense.span());
     const std::vector<std::vector<Share>> shares = share_out(order, sent, batches);
-    for (std::size_t member = 0; member < parts.size(); ++member) {
-      Buffer& body = bodies[member];
+    for (std::size_t member = 0; member < builders.size(); ++member) {
       for (auto share = shares[member].begin(); share != shares[member].end();) {
-        while (body.size() % kPieceAlignment != 0) body.append_value(u8{0});
-        ReplayPart::Piece piece{sent.tick, share->group, body.size()};
-        for (; share != shares[member].end() && share->group == piece.group; ++share)
-          format.append(*share->batch, share->tiles, body);
-        piece.bytes = body.size() - piece.offset;
-        if (batches.front().contents != grid::Contents::tile)
-          piece.weight = format.measure(body.span().subspan(piece.offset)).weight;
-        if (piece.bytes > 0) parts[member].pieces.push_back(piece);
+        const u32 group = share->group;
+        Buffer plain;
+        for (; share != shares[member].end() && share->group == group; ++share)
+          format.append(*share->batch, share->tiles, plain);
+        if (plain.size() == 0) continue;
+        const bool are_tiles = batches.front().contents == grid::Contents::tile;
+        builders[member].add(sent.tick, group, shrink(format, plain.share(), are_tiles));
       }
     }
   }
-  for (std::size_t member = 0; member < parts.size(); ++member) parts[member].batches = bodies[member].share();
+  std::vector<ReplayPart> parts;
+  parts.reserve(builders.size());
+  for (PartBuilder& builder : builders) parts.push_back(builder.finish(blank));
   return parts;
 }
+
+/// By slice, and then by member.
+using CutSlices = std::vector<std::vector<ReplayPart>>;
 
 }  // namespace
 
 LogFeed::LogFeed(const WorkerContext& context, std::shared_ptr<const RebuildOrder> order, ReplayTables& tables,
-                 ReplayStreams& streams, Effects& effects)
+                 u64 room_bytes, ReplayStreams& streams, Effects& effects)
     : order_(std::move(order)),
       format_(std::make_shared<const grid::BatchFormat>(context.kernel->schema())),
       shard_(context.shard()),
+      threads_(context.threads()),
+      most_ahead_bytes_(std::min(kMostAheadBytes, room_bytes / 8)),
       tables_(tables),
       streams_(streams),
       job_(effects) {}
@@ -85,27 +95,59 @@ void LogFeed::follow(const SentLog& log) {
   }
 }
 
-Instant LogFeed::advance(Instant now) {
-  if (!is_awaited_ || job_.running()) return kNever;
-  if (streams_.unsent_bytes() > kMostUnsentBytes) return now + kPollUnsentEvery;
-  std::vector<Sent> next;
-  for (u64 bytes = 0; !unsent_.empty() && bytes < kBytesPerJob; unsent_.pop_front())
-    bytes += next.emplace_back(std::move(unsent_.front())).batches.size();
+std::vector<std::vector<LogFeed::Sent>> LogFeed::take_slices() {
+  const Tick begun = streams_.through(ReplayPart::Stream::pace, 0).value_or(order_->saved_tick);
+  ahead_bytes_.erase(ahead_bytes_.begin(), ahead_bytes_.upper_bound(begun));
+  u64 ahead_bytes = 0;
+  for (const auto& [tick, bytes] : ahead_bytes_) ahead_bytes += bytes;
+  // The sealed ticks are few, and the survivors wait for the crew in those.
+  const auto is_due = [&](const Sent& sent) {
+    return sent.tick <= begun + kLeastTicksAhead || sent.tick > order_->last_tick;
+  };
+  // Each slice costs a part for every member, so it waits until there is room for a large one.
+  if (!unsent_.empty() && !is_due(unsent_.front()) && ahead_bytes > most_ahead_bytes_ / 2) return {};
+
+  std::vector<std::vector<Sent>> slices(1);
+  u64 slice_bytes = 0;
+  for (; !unsent_.empty() && (is_due(unsent_.front()) || ahead_bytes < most_ahead_bytes_); unsent_.pop_front()) {
+    if (slice_bytes >= kBytesPerSlice) {
+      if (slices.size() == threads_) break;
+      slices.emplace_back();
+      slice_bytes = 0;
+    }
+    const Sent& sent = slices.back().emplace_back(std::move(unsent_.front()));
+    for (u64* bytes : {&slice_bytes, &ahead_bytes, &ahead_bytes_[sent.tick]}) *bytes += sent.batches.size();
+  }
+  return slices;
+}
+
+void LogFeed::advance() {
+  if (!is_awaited_ || job_.running()) return;
+  std::vector<std::vector<Sent>> slices = take_slices();
+  if (slices.empty()) return;
   is_awaited_ = !unsent_.empty();
-  const ReplayPart blank{.stream = ReplayPart::Stream::log,
-                         .sender = raw(shard_),
-                         .through = unsent_.empty() ? taken_through_ : unsent_.front().tick - 1};
-  job_.start(serial_job("cut_log", [order = order_, format = format_, next = std::move(next), blank] {
-    return cut_by_window(*order, *format, next, blank);
-  }));
-  return kNever;
+  const Tick through = unsent_.empty() ? taken_through_ : unsent_.front().tick - 1;
+  const auto cut = std::make_shared<CutSlices>(slices.size());
+  auto cut_slice = [order = order_, format = format_, slices = std::move(slices), sender = raw(shard_), through, cut](
+                       const JobThread&, std::size_t slice) {
+    ReplayPart blank{.stream = ReplayPart::Stream::log, .sender = sender};
+    if (slice + 1 == slices.size()) blank.through = through;
+    (*cut)[slice] = cut_by_window(*order, *format, slices[slice], blank);
+  };
+  job_.start({"cut_log",
+              {parallel_stage(cut->size(), std::move(cut_slice)),
+               serial_stage([cut](const JobThread& thread) { thread.emit(std::move(*cut)); })}});
 }
 
 void LogFeed::handle(JobOutput& output) {
-  auto* parts = job_.output<std::vector<ReplayPart>>(output);
-  if (parts == nullptr) return;
-  for (std::size_t member = 0; member < parts->size(); ++member)
-    streams_.send(order_->crew[member].address, std::move((*parts)[member]));
+  auto* slices = job_.output<CutSlices>(output);
+  if (slices == nullptr) return;
+  for (std::vector<ReplayPart>& parts : *slices) {
+    for (std::size_t member = 0; member < parts.size(); ++member) {
+      if (!parts[member].pieces.empty() || &parts == &slices->back())
+        streams_.send(order_->crew[member].address, std::move(parts[member]));
+    }
+  }
 }
 
 }  // namespace tickgrid::protocol

@@ -5,6 +5,7 @@
 #include "protocol/lost_link.hpp"
 #include "protocol/timing/links.hpp"
 #include "protocol/timing/recovery.hpp"
+#include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -13,6 +14,9 @@ constexpr Duration kBusyPollFor = 2ms;
 constexpr Duration kTimeOwedToUploads = kUsualPeriod;
 /// A stale link breaks within a round trip, and a cut one takes longer than this.
 constexpr Duration kStaleLinksBreakWithin = 500ms;
+/// Stores give up on an upload that pauses for long, and attempts that follow each other must not starve it.
+constexpr Duration kUploadsWaitFor = kLeaveCopyToRepairAfter * 3 / 4;
+constexpr Duration kUploadsWaitAgainAfter = 10s;
 constexpr u64 kMostFirstPartsBytes = 16 * MiB;
 
 u64 first_parts_bytes(u64 room_bytes) { return std::min(kMostFirstPartsBytes, room_bytes / 16); }
@@ -71,7 +75,7 @@ bool Rebuilder::take(Instant now, const Received& received) {
   }
   if (const auto* chunks = std::get_if<ReplayChunks>(&message)) {
     guarded([&](Attempt& attempt) {
-      if (attempt.replayer && chunks->id == attempt.progress.id) attempt.replayer->handle(now, chunks->order);
+      if (attempt.replayer && chunks->id == attempt.progress.id) attempt.replayer->handle(now, *chunks);
     });
     return true;
   }
@@ -92,8 +96,17 @@ void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& ord
   attempt->has_news = true;
   if ((attempt->feed && attempt->feed->is_computing()) || (attempt->replayer && attempt->replayer->is_computing()))
     ++attempt->progress.steps;
-  if (!attempt->order) attempt->order = std::make_shared<const RebuildOrder>(order);
+  if (!attempt->order) {
+    attempt->order = std::make_shared<const RebuildOrder>(order);
+    if (now > uploads_wait_until_ + kUploadsWaitAgainAfter) uploads_wait_until_ = now + kUploadsWaitFor;
+  }
   if (order.rest_tick && !attempt->verified_order) attempt->verified_order = std::make_shared<RebuildOrder>(order);
+}
+
+Instant Rebuilder::uploads_wait_until() const {
+  const bool is_at_work =
+      attempt_ && attempt_->order && attempt_->progress.failure.empty() && !attempt_->progress.is_done;
+  return is_at_work ? uploads_wait_until_ : Instant::min();
 }
 
 void Rebuilder::begin(Instant now, const TickLoop* loop, u64 room_bytes) {
@@ -115,9 +128,9 @@ void Rebuilder::begin(Instant now, const TickLoop* loop, u64 room_bytes) {
       ensure(last != log.ticks().end() && last->summary, "has not stepped the ticks that are to be replayed");
       attempt.logged_summary = *last->summary;
     }
-    attempt.feed.emplace(context_, attempt.order, *attempt.tables, attempt.streams, effects_);
+    attempt.feed.emplace(context_, attempt.order, *attempt.tables, room_bytes, attempt.streams, effects_);
   }
-  if (order.has_in_crew(context_.id())) return join_crew(loop != nullptr ? room_bytes : room_bytes / 2);
+  if (order.has_in_crew(context_.id())) return join_crew(room_bytes);
   attempt.progress.summary = attempt.logged_summary;
   attempt.has_news = true;
 }
@@ -188,6 +201,7 @@ Instant Rebuilder::advance(Instant now, TickLoop* loop, u64 room_bytes) {
   if (!attempt_ || !attempt_->order || !std::exchange(attempt_->has_news, false)) return next;
   Attempt& attempt = *attempt_;
   attempt.progress.unloaded = attempt.replayer ? attempt.replayer->unloaded() : Ranges{};
+  attempt.progress.unheard_members = attempt.replayer ? attempt.replayer->unheard_members() : std::vector<u32>{};
   // A long step of its own is progress too, since the crew may be waiting for that.
   if (loop != nullptr && loop->is_computing()) ++attempt.progress.steps;
   // All workers answer, and in a large cluster most have no link to the leader.
@@ -211,9 +225,10 @@ Instant Rebuilder::work(Instant now, TickLoop* loop, u64 room_bytes) {
   if (!attempt.progress.failure.empty()) return kNever;
   if (attempt.verified_order && !attempt.stand_ins) begin_live_ticks(now, room_bytes);
 
+  Instant next = attempt.replayer ? attempt.replayer->advance(now) : kNever;
+  // The replayer may just have told this very feed its pace.
   if (attempt.feed && loop != nullptr) attempt.feed->follow(loop->sent_log());
-  Instant next = std::min(attempt.feed ? attempt.feed->advance(now) : kNever,
-                          attempt.replayer ? attempt.replayer->advance(now) : kNever);
+  if (attempt.feed) attempt.feed->advance();
   if (attempt.replayer) follow_replay(now, loop);
   if (!attempt.stand_ins) return next;
   if (loop != nullptr) {

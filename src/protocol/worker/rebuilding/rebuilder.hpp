@@ -22,6 +22,8 @@ class Rebuilder {
   Instant advance(Instant now, TickLoop* loop, u64 room_bytes);
   /// A replayed tick takes a few milliseconds, so the time to wake a thread matters.
   Instant busy_poll_until() const { return busy_poll_until_; }
+  /// An attempt needs the links more than a checkpoint does, which may have lost a writer anyway.
+  Instant uploads_wait_until() const;
   /// A checkpoint is uploaded in the time between ticks, and an attempt that was called off has used that up.
   bool owes_time_to_uploads(Instant now) const { return now < owes_uploads_until_; }
 
@@ -76,6 +78,7 @@ class Rebuilder {
   /// It outlives its attempt, since the entry that gives it to this worker may be on its way.
   Inheritance inheritance_;
   Instant busy_poll_until_ = Instant::min();
+  Instant uploads_wait_until_ = Instant::min();
   Instant owes_uploads_until_ = Instant::min();
 };
 

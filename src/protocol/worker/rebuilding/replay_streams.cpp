@@ -2,6 +2,19 @@
 
 namespace tickgrid::protocol {
 
+void PartBuilder::add(Tick tick, u32 group, const grid::WeighedBatches& batches) {
+  constexpr std::size_t kPieceAlignment = 16;
+  while (body_.size() % kPieceAlignment != 0) body_.append_value(u8{0});
+  pieces_.push_back({tick, group, body_.size(), batches.bytes.size(), batches.weight});
+  body_.append(batches.bytes.span());
+}
+
+ReplayPart PartBuilder::finish(ReplayPart part) {
+  part.pieces = std::exchange(pieces_, {});
+  part.batches = std::exchange(body_, {}).share();
+  return part;
+}
+
 void ReplayStreams::send(const Address& to, ReplayPart part) {
   part.id = id_;
   part.sequence = sent_parts_[{to, part.stream}]++;
@@ -15,7 +28,7 @@ void ReplayStreams::send(const Address& to, ReplayPart part) {
     keepable_bytes_ -= bytes;
     first_parts_[link].push_back(part);
   }
-  transmit(link, std::move(part));
+  effects_.send(to, link.second, std::move(part));
 }
 
 void ReplayStreams::forget_first_parts() {
@@ -27,17 +40,8 @@ bool ReplayStreams::survive(const LinkBroken& link) {
   auto kept = first_parts_.extract({link.peer, link.lane});
   if (!kept) return false;
   if (link.lane == Lane::tick) return kept.mapped().size() == 1;
-  for (ReplayPart& part : kept.mapped()) transmit(kept.key(), std::move(part));
+  for (ReplayPart& part : kept.mapped()) effects_.send(link.peer, link.lane, std::move(part));
   return true;
-}
-
-void ReplayStreams::transmit(const PeerLink& link, ReplayPart part) {
-  if (!part.batches.empty()) {
-    *unsent_bytes_ += part.batches.size();
-    const auto release = [batches = part.batches, unsent = unsent_bytes_](const void*) { *unsent -= batches.size(); };
-    part.batches = {std::shared_ptr<const void>(part.batches.data(), release), part.batches.span()};
-  }
-  effects_.send(link.first, link.second, std::move(part));
 }
 
 void ReplayStreams::send(const Address& to, Stream stream, u32 sender, Tick tick, u32 group,
@@ -59,9 +63,9 @@ void ReplayStreams::add(const ReplayPart& part) {
   }
 }
 
-bool ReplayStreams::has(Stream stream, u32 sender, Tick tick) const {
+std::optional<Tick> ReplayStreams::through(Stream stream, u32 sender) const {
   const auto incoming = incoming_.find({stream, sender});
-  return incoming != incoming_.end() && incoming->second.through >= tick;
+  return incoming != incoming_.end() ? std::optional(incoming->second.through) : std::nullopt;
 }
 
 std::vector<grid::WeighedBatches> ReplayStreams::take(const Key& key) {

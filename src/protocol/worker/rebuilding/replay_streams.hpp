@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <set>
 
@@ -8,6 +7,18 @@
 #include "protocol/worker/context.hpp"
 
 namespace tickgrid::protocol {
+
+/// Puts a part together from copies of some runs of batches.
+class PartBuilder {
+ public:
+  void add(Tick tick, u32 group, const grid::WeighedBatches& batches);
+  /// Moves what has been added into the part.
+  ReplayPart finish(ReplayPart part);
+
+ private:
+  std::vector<ReplayPart::Piece> pieces_;
+  Buffer body_;
+};
 
 /// Both ends of a worker's streams in one attempt at a rebuild.
 ///
@@ -29,13 +40,13 @@ class ReplayStreams {
   void forget_first_parts();
   /// Makes up for what the link may have lost. Returns false if it cannot, or if the link has broken before.
   bool survive(const LinkBroken& link);
-  /// Of the parts that its links still hold.
-  u64 unsent_bytes() const { return *unsent_bytes_; }
 
   /// A part that is out of turn is dropped. Its sender hears of the break, and sends it again or fails the attempt.
   void add(const ReplayPart& part);
   /// Whether the stream has brought all that it has for the tick.
-  bool has(Stream stream, u32 sender, Tick tick) const;
+  bool has(Stream stream, u32 sender, Tick tick) const { return through(stream, sender) >= tick; }
+  /// The last tick for which it has. Nothing until a part has come.
+  std::optional<Tick> through(Stream stream, u32 sender) const;
   /// What the logs and the exchange have brought a group for the tick, since the last call.
   std::vector<grid::WeighedBatches> take_input(Tick tick, u32 group) { return take({false, tick, group}); }
   /// Likewise, what the crew has sent this worker's own shard in a group's place.
@@ -53,7 +64,6 @@ class ReplayStreams {
   using Key = std::tuple<bool, Tick, u32>;
 
   std::vector<grid::WeighedBatches> take(const Key& key);
-  void transmit(const PeerLink& link, ReplayPart part);
 
   RebuildId id_;
   Address self_;
@@ -62,7 +72,6 @@ class ReplayStreams {
   std::set<PeerLink> links_;
   std::map<PeerLink, std::vector<ReplayPart>> first_parts_;
   u64 keepable_bytes_ = 0;
-  std::shared_ptr<std::atomic<u64>> unsent_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<std::pair<Stream, u32>, Incoming> incoming_;
   std::map<Key, std::vector<grid::WeighedBatches>> held_;
   u64 held_bytes_ = 0;

@@ -16,6 +16,8 @@ constexpr const char* kNoRoom = "has no room for its part of the replay";
 
 /// A stale routed link must break before it carries a tick's exchange. Loading usually takes longer than this anyway.
 constexpr Duration kTimeToTryLinks = 30ms;
+/// To copy less than this costs less than a packet of its own.
+constexpr u64 kSmallBufferBytes = 32 * KiB;
 
 void append(Job& job, Job more) { std::ranges::move(more.stages, std::back_inserter(job.stages)); }
 
@@ -35,6 +37,10 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
   for (Part& part : parts_) {
     part.shard = grid::Shard::create(context_.kernel->schema(), context_.threads());
     part.stepper = grid::ShardStepper::create(part.shard, context_.options.stopwatch);
+    part.step = std::make_unique<JobHandle>(effects_);
+  }
+  for (u32 destination = 0; destination < nowhere(); ++destination) {
+    if (destination / order_->groups() != place_) remote_.push_back(destination);
   }
   find_next_ranges();
   knows_chunks_ = tick_ == kNoTick || owned_next().empty();
@@ -42,6 +48,8 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
 
   // The links to the survivors that it will send to are tried now, and not while those are waiting.
   const Layout& layout = context_.schedule.layout_at(order_->last_tick + 1);
+  for (std::size_t at = place_; at < layout.roster->size(); at += order_->crew.size())
+    sources_.push_back({(*layout.roster)[at].shard, (*layout.roster)[at].address});
   Ranges lost;
   order_->cut(layout.table, grid::kAllKeys, [&](Range keys, ShardId owner, u32 member) {
     if (member == place_ && order_->group_of(owner, order_->last_tick + 1)) partition::extend(lost, keys);
@@ -80,10 +88,25 @@ Ranges Replayer::unloaded() const {
   return phase_ == Phase::loading && (!knows_chunks_ || fetcher_.stuck()) ? owned_next() : Ranges{};
 }
 
-void Replayer::handle(Instant now, const LoadOrder& order) {
+std::vector<u32> Replayer::unheard_members() const {
+  std::vector<u32> members;
+  for (u32 member = 0; member < order_->crew.size(); ++member) {
+    if (!streams_.through(Stream::exchange, member)) members.push_back(member);
+  }
+  return members;
+}
+
+bool Replayer::is_computing() const {
+  return job_.running() || std::ranges::any_of(parts_, [](const Part& part) { return part.step->running(); });
+}
+
+void Replayer::handle(Instant now, const ReplayChunks& chunks) {
   if (phase_ != Phase::loading) return;
   knows_chunks_ = true;
-  for (const ChunkRef& chunk : order.chunks) {
+  const LoadOrder& order = chunks.order;
+  for (std::size_t at = 0; at < order.chunks.size(); ++at) {
+    const ChunkRef& chunk = order.chunks[at];
+    chunk_ranges_[chunk.name] = chunks.ranges.at(at);
     if (!loaded_.contains(chunk.name)) fetcher_.want(chunk, order.stores);
   }
   for (const StoreId store : order.silent_stores) fetcher_.suspect(now, store);
@@ -94,15 +117,34 @@ void Replayer::handle(const PageReply& reply) {
 }
 
 void Replayer::handle(JobOutput& output) {
-  if (auto* progress = job_.output<grid::StepProgress>(output)) {
-    for (const grid::SendBuffer& buffer : progress->buffers) send(buffer);
-  } else if (const auto* needed = job_.output<grid::PagesNeeded>(output)) {
-    page_fetcher_.require(*needed);
-    phase_ = Phase::awaiting_pages;
-  } else if (const auto* outcome = job_.output<grid::TickOutcome>(output)) {
-    finish_part(*outcome);
-  } else if (auto* chunk = job_.output<Bytes>(output)) {
-    inheritance_.chunks.push_back(std::move(*chunk));
+  if (auto* chunk = job_.output<Bytes>(output)) inheritance_.chunks.push_back(std::move(*chunk));
+  for (u32 group = 0; group < parts_.size(); ++group) {
+    Part& part = parts_[group];
+    if (auto* progress = part.step->output<grid::StepProgress>(output)) {
+      for (const grid::SendBuffer& buffer : progress->buffers) send(group, buffer);
+    } else if (auto* needed = part.step->output<grid::PagesNeeded>(output)) {
+      part.needed = std::move(*needed);
+    } else if (const auto* outcome = part.step->output<grid::TickOutcome>(output)) {
+      ensure(!outcome->overflowed, kNoRoom);
+      part.result.summary = outcome->summary;
+      part.result.cross_worker += outcome->cross_worker;
+      part.result.moved_bytes = outcome->moved_bytes;
+    }
+  }
+}
+
+void Replayer::handle(const JobDone& done) {
+  job_.ends(done);
+  for (const Part& part : parts_) part.step->ends(done);
+}
+
+/// A short log has come whole before the replay begins, and costs no such part.
+void Replayer::tell_pace() {
+  for (Source& source : sources_) {
+    const bool has_more =
+        streams_.through(Stream::log, raw(source.shard)).value_or(order_->last_tick) < order_->last_tick;
+    if (has_more && std::exchange(source.told, tick_) != tick_)
+      streams_.send(source.address, {.stream = Stream::pace, .through = tick_});
   }
 }
 
@@ -110,7 +152,8 @@ Instant Replayer::advance(Instant now) {
   // The tiles are held twice at the end, when they are packed.
   ensure(2 * weight() + streams_.held_bytes() <= room_bytes_, kNoRoom);
   if (may_step_at_ == kNever) may_step_at_ = is_routed() ? now + kTimeToTryLinks : now;
-  for (std::optional<Phase> before; !job_.running() && std::exchange(before, phase_) != phase_;) go_on(now);
+  for (std::optional<Phase> before; !is_computing() && std::exchange(before, phase_) != phase_;) go_on(now);
+  tell_pace();
   return std::min(
       {fetcher_.advance(now, effects_), page_fetcher_.advance(now), now < may_step_at_ ? may_step_at_ : kNever});
 }
@@ -127,7 +170,7 @@ void Replayer::go_on(Instant now) {
       return step_on();
     case Phase::awaiting_pages:
       if (!pages_.wanted().empty()) return;
-      job_.start(parts_[group_].stepper->resume(pages_.contents()));
+      parts_[group_].step->start(parts_[group_].stepper->resume(pages_.contents()));
       phase_ = Phase::stepping;
       return;
     case Phase::gathering:
@@ -141,13 +184,17 @@ void Replayer::go_on(Instant now) {
 
 void Replayer::load(Instant now) {
   ensure(fetcher_.lost().empty(), "finds a chunk of the saved tick gone from all its stores");
-  std::vector<Bytes> chunks;
-  for (Fetcher::Fetched& chunk : fetcher_.take_fetched()) {
-    if (loaded_.insert(chunk.name).second) chunks.push_back(std::move(chunk.bytes));
-  }
+  std::vector<Fetcher::Fetched> fetched = fetcher_.take_fetched();
+  std::erase_if(fetched, [&](const Fetcher::Fetched& chunk) { return !loaded_.insert(chunk.name).second; });
   Job job{"load"};
   for (const Part& part : parts_) {
-    if (!chunks.empty() && !part.owned_next.empty()) append(job, part.shard->load(chunks, part.owned_next));
+    std::vector<Bytes> chunks;
+    for (const Fetcher::Fetched& chunk : fetched) {
+      const Range held = chunk_ranges_.at(chunk.name);
+      const auto overlaps = [&](Range owned) { return owned.from < held.end && held.from < owned.end; };
+      if (std::ranges::any_of(part.owned_next, overlaps)) chunks.push_back(chunk.bytes);
+    }
+    if (!chunks.empty()) append(job, part.shard->load(std::move(chunks), part.owned_next));
   }
   if (!job.stages.empty()) return job_.start(std::move(job));
   if (!knows_chunks_ || fetcher_.busy() || now < may_step_at_) return;
@@ -168,7 +215,7 @@ void Replayer::begin_tick() {
   std::erase_if(senders_, [&](ShardId shard) { return order_->group_of(shard, tick_).has_value(); });
   for (Part& part : parts_)
     part.result = {.coverage = coverage_of(part.owned), .inherited_digest = part.shard->tiles().sum().digest};
-  group_ = 0;
+  begin_steps();
   phase_ = Phase::stepping;
 }
 
@@ -184,51 +231,57 @@ std::function<grid::Route(TileKey)> Replayer::route() const {
   };
 }
 
+void Replayer::begin_steps() {
+  const u64 busy_parts = std::ranges::count_if(parts_, [](const Part& part) { return !part.owned.empty(); });
+  const u64 spare_bytes = room_bytes_ / 2 - std::min(room_bytes_ / 2, weight());
+  for (u32 group = 0; group < parts_.size(); ++group) {
+    const Part& part = parts_[group];
+    if (part.owned.empty()) continue;
+    const auto most_bytes = [bytes = part.shard->tiles().weight() + spare_bytes / busy_parts](u64) { return bytes; };
+    part.step->start(part.stepper->begin({.tick = tick_,
+                                          .model = tick_model_,
+                                          .owned = part.owned,
+                                          .owned_next = part.owned_next,
+                                          .route = route(),
+                                          .self = place_ * order_->groups() + group,
+                                          .remote = remote_,
+                                          .most_tile_bytes = most_bytes,
+                                          .most_sent_bytes = most_bytes},
+                                         pages_.contents()));
+  }
+}
+
 void Replayer::step_on() {
-  while (group_ < parts_.size() && parts_[group_].owned.empty()) ++group_;
-  if (group_ == parts_.size()) return finish_tick();
-  const Part& part = parts_[group_];
-  const u64 others_bytes = weight() - part.shard->tiles().weight();
-  const auto half_of_room = [bytes = room_bytes_ / 2 - others_bytes](u64) { return bytes; };
-  job_.start(part.stepper->begin({.tick = tick_,
-                                  .model = tick_model_,
-                                  .owned = part.owned,
-                                  .owned_next = part.owned_next,
-                                  .route = route(),
-                                  .self = place_ * order_->groups() + group_,
-                                  .most_tile_bytes = half_of_room,
-                                  .most_sent_bytes = half_of_room},
-                                 pages_.contents()));
+  const auto waiting = std::ranges::find_if(parts_, [](const Part& part) { return part.needed.has_value(); });
+  if (waiting == parts_.end()) return finish_tick();
+  group_ = u32(waiting - parts_.begin());
+  page_fetcher_.require(std::exchange(waiting->needed, std::nullopt).value());
+  phase_ = Phase::awaiting_pages;
 }
 
 const Address& Replayer::address_of(ShardId survivor) const {
   return context_.schedule.layout_at(tick_ + 1).replicas_of(survivor).members.front()->address;
 }
 
-void Replayer::send(const grid::SendBuffer& buffer) {
+void Replayer::send(u32 from_group, const grid::SendBuffer& buffer) {
   if (buffer.destination == nowhere()) return;
   if (buffer.destination > nowhere()) {
-    return streams_.send(address_of(ShardId{buffer.destination - nowhere() - 1}), Stream::output, place_, tick_, group_,
-                         buffer.weighed());
+    return streams_.send(address_of(ShardId{buffer.destination - nowhere() - 1}), Stream::output, place_, tick_,
+                         from_group, buffer.weighed());
   }
+  const u32 member = buffer.destination / order_->groups();
   const u32 group = buffer.destination % order_->groups();
   // These would not have left the lost worker.
-  if (Part& part = parts_[group_]; is_live() && group == group_) part.result.cross_worker -= buffer.sizes.messages;
-  streams_.send(order_->crew[buffer.destination / order_->groups()].address, Stream::exchange, place_, tick_, group,
-                buffer.weighed());
-}
-
-void Replayer::finish_part(const grid::TickOutcome& outcome) {
-  ensure(!outcome.overflowed, kNoRoom);
-  ShardResult& result = parts_[group_++].result;
-  result.summary = outcome.summary;
-  result.cross_worker += outcome.cross_worker;
-  result.moved_bytes = outcome.moved_bytes;
+  if (is_live() && group == from_group) parts_[group].result.cross_worker -= buffer.sizes.messages;
+  if (buffer.batches.size() < kSmallBufferBytes) return exchange_[member].add(tick_, group, buffer.weighed());
+  streams_.send(order_->crew[member].address, Stream::exchange, place_, tick_, group, buffer.weighed());
 }
 
 void Replayer::finish_tick() {
-  for (const CrewMember& member : order_->crew)
-    streams_.send(member.address, {.stream = Stream::exchange, .sender = place_, .through = tick_});
+  for (std::size_t member = 0; member < exchange_.size(); ++member) {
+    streams_.send(order_->crew[member].address,
+                  exchange_[member].finish({.stream = Stream::exchange, .sender = place_, .through = tick_}));
+  }
   phase_ = Phase::gathering;
   if (tick_ == order_->last_tick) {
     effects_.info("replayed", fmt::format("through tick {}, {} bytes", tick_, weight()));

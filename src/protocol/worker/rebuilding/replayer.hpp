@@ -21,13 +21,13 @@ class Replayer {
   Replayer(const WorkerContext& context, const LiveModel& model, std::shared_ptr<const RebuildOrder> order, u32 place,
            ReplayTables& tables, u64 room_bytes, ReplayStreams& streams, Effects& effects);
 
-  void handle(Instant now, const LoadOrder& order);
+  void handle(Instant now, const ReplayChunks& chunks);
   void handle(Instant now, const ChunkPart& part) { fetcher_.handle(now, part); }
   void handle(Instant now, const ChunkMissing& missing) { fetcher_.handle(now, missing); }
   void handle(Instant now, const LinkBroken& broken) { fetcher_.handle(now, broken); }
   void handle(const PageReply& reply);
   void handle(JobOutput& output);
-  void handle(const JobDone& done) { job_.ends(done); }
+  void handle(const JobDone& done);
   /// Lets it go on beyond the order's last tick.
   void step_through(Tick rest_tick) { rest_tick_ = rest_tick; }
   /// Returns when to be called next.
@@ -35,7 +35,9 @@ class Replayer {
 
   /// The ranges for which it needs to be told the saved tick's chunks, if it does.
   Ranges unloaded() const;
-  bool is_computing() const { return job_.running(); }
+  /// See RebuildProgress::unheard_members.
+  std::vector<u32> unheard_members() const;
+  bool is_computing() const;
   bool is_loading() const { return phase_ == Phase::loading; }
   /// The last that it has begun.
   Tick tick() const { return tick_; }
@@ -57,6 +59,16 @@ class Replayer {
     Ranges owned;
     Ranges owned_next;
     ShardResult result;
+    /// All parts are stepped at once, since each is too small to keep the threads busy.
+    std::unique_ptr<JobHandle> step;
+    /// Set while its step waits for its turn with the pages.
+    std::optional<grid::PagesNeeded> needed;
+  };
+  /// A shard whose log this member keeps in step with the replay.
+  struct Source {
+    ShardId shard{};
+    Address address;
+    std::optional<Tick> told;
   };
 
   bool is_live() const { return tick_ > order_->last_tick; }
@@ -67,7 +79,8 @@ class Replayer {
   /// Routes go to each group of each member, then nowhere, and then to each survivor's shard.
   u32 nowhere() const { return u32(order_->crew.size()) * order_->groups(); }
   std::function<grid::Route(TileKey)> route() const;
-  void send(const grid::SendBuffer& buffer);
+  void send(u32 from_group, const grid::SendBuffer& buffer);
+  void tell_pace();
   const Address& address_of(ShardId survivor) const;
 
   /// Does what the phase allows, once no job is running.
@@ -75,9 +88,9 @@ class Replayer {
   void load(Instant now);
   bool is_routed() const;
   void begin_tick();
-  /// Begins the next part that owns anything, or else finishes the tick.
+  void begin_steps();
+  /// Fetches the pages of a part that needs some, or else finishes the tick.
   void step_on();
-  void finish_part(const grid::TickOutcome& outcome);
   void finish_tick();
   void gather();
   void pack();
@@ -98,8 +111,13 @@ class Replayer {
   std::shared_ptr<const Kernel> tick_model_;
   /// By group.
   std::vector<Part> parts_;
-  /// The one that is being stepped.
+  /// The one whose pages are being fetched.
   u32 group_ = 0;
+  /// For each member, the small buffers of this tick. They go with its marker.
+  std::vector<PartBuilder> exchange_ = std::vector<PartBuilder>(order_->crew.size());
+  /// See TickPlan::remote.
+  std::vector<u32> remote_;
+  std::vector<Source> sources_;
   /// The shards whose logs the tick needs.
   std::vector<ShardId> senders_;
   std::optional<grid::TickSummary> summary_;
@@ -109,6 +127,7 @@ class Replayer {
   JobHandle job_{effects_};
   Fetcher fetcher_{context_.options.self.machine, Fetcher::Urgency::urgent};
   bool knows_chunks_ = false;
+  std::map<ChunkName, Range> chunk_ranges_;
   std::set<ChunkName> loaded_;
   /// The worker's own cache is left to the tick that it will step next.
   grid::PageCache pages_{context_.kernel->imported, std::min(context_.page_bytes(), room_bytes_ / 8)};
