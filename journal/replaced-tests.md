@@ -765,5 +765,7 @@ It read the tests and the guarantees, and ran nothing.
 | guarantee 24 | **Weaker than at 3dd28d8b.** Its limits include timeouts and failed attempts, which are bugs and no fault model. |
 | guarantee 14 | **Weaker.** From 16 stores on, a minority of full disks can halt the run. The reader did not verify that the fix of the witnesses needs this. **Met:** the promise is back, and marked as broken by K153, from 20 stores on. |
 
+Since then, guarantee 24's limits have lost the timeout, and a failed attempt is repeated: see [the bug](bugs/bug-rollbacks-that-no-limit-listed.md). One test of `test_series.py` has the default recovery again.
+
 It found K68's story and K71's moved test stricter, and the changes to `store_test.cpp`, `links_test.cpp` and `pages_test.cpp` as strict or justified.
 `test_removal.py` and `test_salvage.py` are looser, as the price of fixing two losses. Guarantees 4, 7, 8, 17 and 19 stand in for no fix.

@@ -653,6 +653,16 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Three times and a height were misread in silence](bug-times-and-heights-misread.md)
 - [A wind outran the tick once the weather before it had changed](bug-weather-outruns-the-tick-after-a-change.md)
 
+## Rebuilds
+
+- [Kept messages that filled their room ordered no save](bug-filling-logs-order-no-save.md)
+- [A rebuild gave up while it waited for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A crew mixed two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
+- [Rebuilds became rollbacks for reasons that were no faults](bug-rollbacks-that-no-limit-listed.md)
+- [A rebuild gave up the checkpoint that was under way](bug-rebuild-voids-the-checkpoint.md)
+- [Live workers were rebuilt on symptoms alone](bug-live-workers-rebuilt-on-symptoms.md)
+- [A cut path within a crew was found only when its link broke](bug-cut-path-in-a-crew.md)
+
 ## Found at 3dd28d8b, and open
 
 - [Recovery refuses a grid that the same workers have just held](bug-recovery-refuses-a-grid-that-fitted.md)
@@ -662,9 +672,6 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
 - [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
 - [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
-- [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
-- [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
-- [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
 - [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
 - [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
 - [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)

@@ -1,11 +1,13 @@
-# A crew mixes two checkpoints of one tick (open)
+# A crew mixed two checkpoints of one tick
 
 **Found by** a model that tested saves and witnesses.
 
-**How it shows.** A paused run lost sight of three of its seven stores, and saved its tick again. It was resumed, and a worker was killed. In 4 attempts of 11 the rebuild failed with "a tile has two owners", and the run rolled back. No wrong tick was seen.
+**How it showed.** A paused run lost sight of three of its seven stores, and saved its tick again. It was resumed, and a worker was killed. In 4 attempts of 11 the rebuild failed with "a tile has two owners", and the run rolled back. No wrong tick was seen.
 
-**Cause.** `Rebuilds` tells checkpoints apart by their tick alone, and `Replayer::handle` adds up the chunks of its orders.
+**Cause.** The leader told checkpoints apart by their tick alone, and so sent a member the chunks of both.
 
-**An untried fix.** Name the checkpoint's order in `RebuildOrder` and `LoadOrder`, and begin again when it changes.
+**Fix.** An attempt names its checkpoint's order, and is sent no other's chunks. If that is replaced before the crew has loaded it, a new attempt begins.
 
-**Test.** None. It took ten machines, a slowed link and a race of under a second.
+**Test.** `RebuildLimits.ACrewLoadsOneCheckpointThoughItsTickIsSavedTwice`.
+
+**Cost.** None.

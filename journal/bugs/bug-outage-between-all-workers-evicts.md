@@ -11,6 +11,7 @@ At first the control ran for any suspect, and probed the suspect's link too. `Fa
 
 **Test.** `CutPaths.BetweenAllWorkersAreGivenTimeToHeal` and `CutPaths.AroundTwoWorkersKeepBothOutThoughTheyReachEachOther`. Both fail without the fix.
 
-**What is left.** One worker that is cut off for 6 to 25 s now costs a rollback, where it used to cost a longer halt and none.
+**What is left.** One worker that is cut off for 6 to 25 s now costs a rollback with `--recovery rollback`, where it used to cost a longer halt and none.
+With the default it is rebuilt, which `RebuildLimits.AWorkerThatIsCutOffFromTheOthersForAWhileIsRebuilt` shows.
 
 **Expected failure.** `KnownIssue.AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback`.

@@ -6,8 +6,9 @@
 
 **The fix.** Where the others lack room, idle workers that can hold their share join the crew, and their room counts. A rollback for want of an heir, a crew or room logs `rebuild_failed` with the reason.
 
-**What is left.** In one of four runs of that case the replay was put at 200 MiB, which the crew still lacked. Windows are cut by threads. Cutting them by room would let the heir take more, and is untried.
+**The second fix (K20).** The replay was still refused where the room was there, but not evenly. Windows were cut by threads, the crew had at most 16, and an idle worker offered a quarter of its memory.
+The crew now grows until it has the room, an idle worker offers that of both copies of its tiles, and windows are cut by room if those cut by work would not fit.
 
-**The tests.** `Rebuild.TheHeirMakesUpForRoomThatTheOthersLack` and `Rebuild.ARollbackForLackOfRoomIsExplained`.
+**What is left.** A busy worker offers a quarter of its free memory, since the rest is promised to answers, kept messages and relays. So without an idle worker, fewer than six survivors that are half full still roll back, and say why.
 
-**Expected failure.** `KnownIssue.AShardIsRebuiltOnWorkersThatAreHalfEmpty`: the replay needs 43 MiB, and workers with 40 MiB each spare 12.
+**The tests.** `Rebuild.TheRestartedWorkerMakesUpForRoomThatTheOthersLack`, `...AShardIsRebuiltOnWorkersThatAreHalfEmpty`, `...ARollbackForLackOfRoomIsExplained` and `CrewWindows.GiveNoMemberMoreBytesThanItHasRoomFor`.

@@ -10,6 +10,7 @@
 
 **A bug in the first fix.** A model that attacked it capped only the leader's link, and sound spares were evicted. A failure now counts only if a machine that is at work passes the same test.
 
-**Left.** A spare whose link slows while it is idle is found only when it inherits, at the cost of one slow rebuild or one rollback.
+**The second fix (K22).** A spare whose link slowed while it was idle was found only in a crew, at the cost of up to 20 s and a rollback. The leader now tests the link of a member that is still loading when most have loaded,
+of an idle member once all have, and of every member after 5 s. One that fails is left out of the next attempt. That costs the test's 2 s, and no rollback.
 
 **Test.** `SlowSpare.*` fail without it. `SoundSpare.*` guards against the opposite mistake.

@@ -25,7 +25,7 @@ HEADS = 3
 WORKER_MACHINES = 4
 BASE_PORT = 13700
 # On a crowded host the balancer may take a machine for slow, and leave it without tiles. So does a rebuild,
-# which a stall of under a second begins.
+# which a stall of a second begins.
 FIXED_TABLE = ["--balance", "off", "--recovery", "rollback"]
 FIRE = {"scenario": str(ROOT / "scenarios/valleys-8m.toml")}
 
@@ -132,7 +132,7 @@ def test_a_run_can_be_made_again(series):
 
 
 def test_a_traced_step_of_several_threads_runs_for_no_longer_than_it_lasts(series):
-    init = ["--workers-per-machine", "1", "--threads", "3", *FIXED_TABLE]
+    init = ["--workers-per-machine", "1", "--threads", "3", "--balance", "off"]
     made = series({"machines": 3, "init": init, "ticks": 200, "env": {"TICKGRID_TRACE_TICKS": 1}, **FIRE})
     made.start()
     assert made.statuses()[0] == 0

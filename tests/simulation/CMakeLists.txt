@@ -89,7 +89,8 @@ endif()
 add_custom_target(test_a_thousand_machines scenario_tests --gtest_filter=AThousandMachines.* USES_TERMINAL VERBATIM)
 
 # Lost shards that are rebuilt.
-add_executable(rebuild_tests scenarios/rebuild_test.cpp)
+add_executable(rebuild_tests scenarios/rebuild_test.cpp scenarios/rebuild_limits_test.cpp
+                             scenarios/rebuild_speed_test.cpp)
 target_link_libraries(rebuild_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)

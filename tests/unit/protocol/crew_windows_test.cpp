@@ -53,6 +53,21 @@ TEST(CrewWindows, HaveFewChunksFetchedTwice) {
   EXPECT_LE(share_even_load(std::vector(16, 1.0), 11).fetches, 11 + 16);
 }
 
+TEST(CrewWindows, GiveNoMemberMoreBytesThanItHasRoomFor) {
+  // All the work lies in the first tenth of the bytes.
+  const std::vector<partition::RangeLoad> pieces{{{0, 1000}, 1'000'000, MiB}, {{1000, 10'000}, 0, 9 * MiB}};
+  const std::vector strengths{1.0, 1.0};
+  const auto share_of_second = [&](const std::vector<double>& most_shares) {
+    const std::vector<grid::TileKey> windows = cut_windows_to_fit(strengths, most_shares, pieces, {});
+    double keys = 0;
+    for (grid::TileKey key = 0; key < 10'000; ++key)
+      keys += (std::ranges::upper_bound(windows, key) - windows.begin() - 1) % 2;
+    return keys / 10'000;
+  };
+  EXPECT_GT(share_of_second({1, 1}), 0.5);
+  EXPECT_LT(share_of_second({1, 0.2}), 0.2);
+}
+
 TEST(CrewWindows, LeaveAllKeysToTheFirstMemberIfNoLoadIsKnown) {
   EXPECT_THAT(cut_windows(std::vector(4, 1.0), {}, {}), testing::ElementsAre(0));
 }

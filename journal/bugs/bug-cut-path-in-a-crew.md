@@ -1,0 +1,16 @@
+# A cut path within a crew was found only when its link broke
+
+**Found by** a model that ran trials of rebuilds (K24).
+
+**How it showed.** A rebuild took up to 3 s longer.
+
+**Cause.** The leader learnt of the cut only from the sender's timeout.
+
+**Fix.** Every member greets every other as it begins, and its reports say whom it has not heard. Two that have both had the order for 375 ms, and have heard nothing of each other, are left out of the next attempt.
+If all links are full, many may seem so. Only the first two attempts are therefore failed in this way.
+
+**Test.** `Rebuild.APathWithinTheCrewThatWasCutIsSoonFoundAtAnyAge`.
+
+**Cost.** Members whose first contact is that slow cost an attempt.
+
+**Left.** A lost hub of the router, and a cut between a member and a survivor outside the crew, still wait for the link to break.
