@@ -1,7 +1,7 @@
 """What grows with a run's age, or with the machines that it has seen, and never gives way."""
 
 from fires import CALM, write_scenario
-from showing import ENDLESS, disc, known
+from showing import ENDLESS, known
 from test_input_limits import submit
 
 
