@@ -18,3 +18,7 @@
 The two tests after that one show these.
 
 **Cost.** That refusal. No release has gone on from a run's fuel, so no stored run changes.
+
+**What a tester of the fix found.** A total of 0 kept the rain that the replaced line had forecast. A first line of `rain_last_hour` now acted, and was not scaled to its table's step.
+And a first line just after one of the run's still lost its rain, since that could last only as long as the gap. It may now last for one step of its table, which can count twice a shower that both tables have.
+`test_a_new_tables_first_rain_counts_for_as_long_as_its_next_line_does` shows the last two.

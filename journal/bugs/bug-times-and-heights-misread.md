@@ -11,3 +11,5 @@
 | A scenario with `wind_height = "10m"` took an English `.wxs` for 10 m, and new weather took it for 20 ft. | Only new weather heeded that the format's winds are at 20 ft. | The scenario is refused, since its setting may be meant for live winds alone. | `test_a_scenario_at_another_height_refuses_a_producers_winds_at_20_ft` |
 
 **Cost.** A new scenario whose `.wxs` or FEMS table really has winds at another height must give them in a plain table. Runs that have begun go on as they were.
+
+**What a tester of the fixes found.** Periods with seconds still passed, and Python's what-if added a `Z` for a run with no zone. A pandas time with no zone may have come from the client, in UTC, or be local, so it is refused.

@@ -8,7 +8,7 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Union
 
@@ -20,7 +20,7 @@ PathLike = Union[str, "os.PathLike[str]"]
 MISUSED = 2
 
 
-def words_for(key: str, value: Any, scratch: Path) -> Iterator[str]:
+def words_for(key: str, value: Any, scratch: Path, default: Callable[[Any], Any]) -> Iterator[str]:
     """What has no file yet is written to one in `scratch`."""
 
     def file_of(text: str) -> Path:
@@ -32,7 +32,7 @@ def words_for(key: str, value: Any, scratch: Path) -> Iterator[str]:
         crs = getattr(document, "crs", None)
         named = {"crs": {"type": "name", "properties": {"name": str(crs)}}} if crs else {}
         shapes = getattr(document, "__geo_interface__", None)
-        return json.dumps(shapes | named if shapes else document, default=plain)
+        return json.dumps(shapes | named if shapes else document, default=default)
 
     option, is_path = "--" + key.replace("_", "-"), isinstance(value, (str, os.PathLike))
     if value is None or value is False:
@@ -57,8 +57,9 @@ def words_for(key: str, value: Any, scratch: Path) -> Iterator[str]:
 def output_of(command: str, paths: Iterable[PathLike], options: dict[str, Any]) -> str:
     """Passes its progress and its warnings on to sys.stderr."""
     program = options.pop("program", None) or os.environ.get("TICKGRID", "tickgrid")
+    default = options.pop("_plain", plain)
     with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryFile("w+") as output:
-        words = [word for key, value in options.items() for word in words_for(key, value, Path(scratch))]
+        words = [word for key, value in options.items() for word in words_for(key, value, Path(scratch), default)]
         words += [os.path.abspath(path) for path in paths]
         how: dict[str, Any] = {"stdout": output, "stderr": subprocess.PIPE, "errors": "replace"}
         with subprocess.Popen([program, command, *words], encoding="utf-8", **how) as child:
@@ -85,7 +86,7 @@ def call(command: str, paths: Iterable[PathLike], options: dict[str, Any]) -> An
 
 def location_of(run: Run | PathLike) -> dict[str, Any]:
     if isinstance(run, Run):
-        return run.location()
+        return run.location() | {"_plain": run._plain}
     if isinstance(run, str) and "://" in run:
         return {"url": run}
     if Path(run, "snapshot.json").exists():

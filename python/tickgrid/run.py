@@ -2,7 +2,7 @@ import io
 import json
 import math
 import uuid
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from functools import partial
 from typing import Any
@@ -45,10 +45,15 @@ def array_in(npy):
     return np.frombuffer(bytearray(npy), row_type, rows, file.tell())
 
 
-def plain(value: Any) -> Any:
-    """What JSON has in place of a time, or of numpy's numbers, in any input. numpy's times are in UTC."""
+def plain(value: Any, has_zone: Callable[[], bool] = lambda: True) -> Any:
+    """What JSON has in place of a time, or of numpy's numbers, in any input.
+
+    numpy's times are in UTC, as the client gives them, unless the run's start has no zone.
+    """
     if isinstance(value, np.datetime64):
-        return f"{value.astype('datetime64[s]')}Z"
+        return f"{value.astype('datetime64[s]')}{'Z' * has_zone()}"
+    if hasattr(value, "tz_localize") and getattr(value, "tzinfo", "") is None and has_zone():
+        raise TypeError(f"pandas's {value} may be in UTC or on the run's clock; give it its zone with tz_localize()")
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if not hasattr(value, "tolist"):
@@ -106,9 +111,7 @@ class Run:
         return model
 
     def _plain(self, value: Any) -> Any:
-        """A run whose start has no zone gives numpy's times on its own clock, and takes them so."""
-        is_local = isinstance(value, np.datetime64) and not (self._described().get("start") or "Z").endswith("Z")
-        return plain(value).rstrip("Z") if is_local else plain(value)
+        return plain(value, lambda: (self._described().get("start") or "Z").endswith("Z"))
 
     def location(self) -> dict:
         """The options by which the program reaches this run. It raises Refused if another has taken the address."""

@@ -2,12 +2,15 @@
 
 import json
 import shutil
+from contextlib import nullcontext
 
 import numpy as np
+import pandas
 import pytest
 import tickgrid as client
 from cluster import ROOT, TIMEOUT_S, tickgrid
 from fires import CALM, Landscape, write_scenario
+from harness.local import TICKGRID
 from osgeo import gdal
 from snapshots import succeed
 from test_every_route import LIVE, outcome
@@ -58,8 +61,12 @@ def test_a_stations_new_table_goes_on_from_the_runs_fuel(tmp_path, more):
 
 @pytest.mark.parametrize(
     "rain, old_mm, new_mm, joined_mm",
-    [("rain_since_last_mm", (0, 0), (6, 0), (0, 6, 0)), ("rain_so_far_mm", (0, 6), (6, 6), (0, 6, 6))],
-    ids=["its own rain", "the rain of the line that it replaces"],
+    [
+        ("rain_since_last_mm", (0, 0), (6, 0), (0, 6, 0)),
+        ("rain_so_far_mm", (0, 6), (6, 6), (0, 6, 6)),
+        ("rain_so_far_mm", (0, 6), (0, 0), (0, 0, 0)),
+    ],
+    ids=["its own rain", "the rain of the line that it replaces", "none of the rain that was forecast"],
 )
 def test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour(tmp_path, rain, old_mm, new_mm, joined_mm):
     def lines(first, airs, mm):
@@ -73,6 +80,26 @@ def test_a_new_tables_first_line_replaces_the_runs_line_of_that_hour(tmp_path, r
     dry, wet, damp = "32,15", "18,95", "22,40"
     right = outcome("reference", having(lines(0, (dry, wet, damp), joined_mm)))
     assert given(having(lines(0, (dry, dry), old_mm)), 0, lines(1, (wet, damp), new_mm), **LIVE) == right
+
+
+def test_a_new_tables_first_rain_counts_for_as_long_as_its_next_line_does(tmp_path):
+    def rainy(heading, *lines):
+        rows = (f"{hours},{'18,95' if mm else '30,20'},8,270,{mm}\n" for hours, mm in lines)
+        return f"hours_since_start,temp_c,rh_pct,wind_mph,wind_from_deg,{heading}\n" + "".join(rows)
+
+    def burnt(own, news=None):
+        (tmp_path / "pine.csv").write_text(own)
+        path = scenario(tmp_path, 60, dict(file="pine.csv") | LIVE, hold_last_weather=True)
+        log = log_of(tmp_path, *([(0, dict(kind="forecast", text=news) | LIVE)] if news else []))
+        return json.loads(succeed("reference", path, "--inputs", log).splitlines()[-1])["totals"]["burnt_cells"]
+
+    quarters = [(n / 4, 0.4 * (n == 2)) for n in range(12)]
+    whole, again = (rainy("rain_last_hour_mm", *lines) for lines in (quarters, quarters[2:]))
+    assert burnt(whole, again) == burnt(whole)
+
+    hourly = [(1.03, 6), (2.03, 0), (3.03, 0)]
+    got = burnt(rainy("rain_since_last_mm", (0, 0), (1, 0)), rainy("rain_since_last_mm", *hourly))
+    assert got == pytest.approx(burnt(rainy("rain_since_last_mm", (0, 0), *hourly)), rel=0.05)
 
 
 def test_a_running_total_that_has_grown_between_two_tables_is_refused(tmp_path):
@@ -356,3 +383,8 @@ def test_a_time_that_the_client_gave_is_the_same_time_when_it_is_sent_back(up, t
     bands = [dict(time=start + np.timedelta64(hours, "h"), wind_m_s=3, wind_from_deg=45) for hours in range(3)]
     run.send(dict(kind="forecast", bands=bands))
     assert run.inputs()[-1]["input"]["bands"][0]["time"] == run.model["start"]
+
+    client.forecast(run, ticks=2, inputs=dict(kind="forecast", bands=bands), out=tmp_path / "out", program=TICKGRID)
+    through_pandas = dict(kind="forecast", bands=[band | dict(time=pandas.Timestamp(band["time"])) for band in bands])
+    with pytest.raises(TypeError, match="tz_localize") if zone else nullcontext():
+        run.send(through_pandas)

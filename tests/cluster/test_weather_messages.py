@@ -182,6 +182,7 @@ REFUSED = {
     "messages on different grids": lambda f: f.grib(f.wind(hour=11), f.wind(east_m=9000)),
     '"wind speed 2024-08-01 11:00" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00"), band_s=3600),
     "may be a period": lambda f: f.geotiff(*(f"wind speed 2024-08-01 {n}:00-{n + 1}:00" for n in (11, 12, 13))),
+    '12:00:00" in band 1': lambda f: f.geotiff(*(f"wind 2024-08-01 {n}:00:00-{n + 1}:00:00" for n in (11, 12, 13))),
     '11:00 UTC +2" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC +2")),
     '11:00Z T+6" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00Z T+6")),
     '11:00Z_006" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00Z_006")),

@@ -113,7 +113,7 @@ TIME_IN_NAME = "|".join(
 )
 WHOLE_TIME = (
     r"(?<!\d)(\d{4})-?(\d\d)-?(\d\d)[t _](\d\d)(?::?(\d\d))?(?::?(\d\d)(?:\.0+)?)?"
-    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-]| +[+-] ?\d|_\d{2,3}(?![\dmf]))"
+    r"[ _]?(?:(?:utc|gmt)?([+-])(\d\d):?(\d\d)|z|utc|gmt)(?![a-z\d+-]|:\d| +[+-] ?\d|_\d{2,3}(?![\dmf]))"
 )
 # A day, and the times at which a period of it begins and ends.
 PERIOD = r"(?<!\d)(\d{4}-?\d\d-?\d\d)[t _](\d\d:?\d\d)[ _]?-(\d\d:?\d\d)(?![a-z\d+-])"

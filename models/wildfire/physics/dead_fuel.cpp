@@ -53,8 +53,10 @@ std::vector<DeadFuel> dead_moistures_pct(std::span<const Air> readings, const st
     };
     for (std::size_t n = 0; n < readings.size(); ++n) {
       const double hours = (n > 0 ? readings[n].time_s - readings[n - 1].time_s : first_s) / 3600;
-      const double wet_hours = std::min(hours, readings[n].rain.mm / kUsualRain_mm_h);
-      near(size.over_equilibrium * equilibrium_pct(readings[n]), hours - wet_hours);
+      // The first reading's rain may have begun before the earlier fuel's time.
+      const double wet_hours =
+          std::min(n == 0 && earlier ? step_s / 3600 : hours, readings[n].rain.mm / kUsualRain_mm_h);
+      near(size.over_equilibrium * equilibrium_pct(readings[n]), std::max(hours - wet_hours, 0.0));
       near(size.in_rain_pct, wet_hours);
       moistures[n][kind] = pct;
     }

@@ -49,8 +49,11 @@ bool stands_still(const Column& rain) {
 std::vector<double> since_last(Column rain) { return std::move(rain.mm); }
 
 std::vector<double> in_last_hour(Column rain) {
-  for (std::size_t row = 1; row < rain.mm.size(); ++row)
-    rain.mm[row] *= std::min(1.0, (rain.times_s[row] - rain.times_s[row - 1]) / kHour_s);
+  // The first line tells of no longer a time than the next does.
+  for (std::size_t row = 0; row < rain.mm.size() && rain.mm.size() > 1; ++row) {
+    const std::size_t end = std::max<std::size_t>(row, 1);
+    rain.mm[row] *= std::min(1.0, (rain.times_s[end] - rain.times_s[end - 1]) / kHour_s);
+  }
   return std::move(rain.mm);
 }
 
@@ -165,9 +168,10 @@ void refuse_deluge(const Column& fallen) {
 /// A total that has changed may have caught rain, have been reset, or be another gauge's.
 void go_on_from(const Rain& known, Rain& first, const Column& total) {
   constexpr double kRounding_mm = 0.15;
-  first.mm = known.mm;
   const double first_mm = first.total_mm.value();
-  if (first_mm == 0 || std::abs(first_mm - known.total_mm.value_or(first_mm)) < kRounding_mm) return;
+  if (first_mm == 0) return;
+  first.mm = known.mm;
+  if (std::abs(first_mm - known.total_mm.value_or(first_mm)) < kRounding_mm) return;
   total.doubt(total.station.place(0, total.heading) +
               " is not the total that the run has for that time, so the rain before it is not known; begin with a "
               "line that the run has, or give the rain since the line before, as rain_since_last_" +
