@@ -10,7 +10,8 @@
 A saved tick, and a tick that has been published, are now held only to the workers' own limits (`kMostFullnessToRepeat`). The sealer then judges the later ticks by its samples, as before.
 
 After an overflow the capacities are lowered, and no threshold helps. The ticks that fitted were already replayed or loaded on the same workers, but only straight after the overflow. They now are whenever one of those workers
-has restarted, and no longer if it has come back smaller.
+has restarted, and no longer if it has come back smaller. And a published tick that overflows in a replay, under another table, is tried again up to those limits, since no query is answered without it.
+That showed in two runs of a small growing fire, and has no fixed scenario.
 
 **Tests.** `FullMemory.ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts` searches for the least memory that will do. Also `FullMemory.ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart`, and
 `test_a_full_run_still_answers_after_a_worker_has_restarted` in `tests/cluster/test_memory_limits.py`.

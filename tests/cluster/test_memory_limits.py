@@ -26,7 +26,7 @@ def peak_mib(cluster):
 
 
 def is_full(status):
-    return status["reason_kind"] == "out_of_memory" and status["at_rest"] and status["saved_tick"] == status["tick"]
+    return status["reason_kind"] == "out_of_memory" and status["state"] == "halted" and status["at_rest"]
 
 
 def restart_worker(cluster, number):

@@ -78,6 +78,7 @@ void Recovery::hear(Instant now, const WorkerHeartbeat& heartbeat) {
   if (!overflow_ || overflow_->generation != generation) ++overflowed_generations_;
   if (!overflow_ || tick < overflow_->tick || (tick > overflow_->tick && overflow_->cut_for))
     overflow_ = Overflow{tick};
+  furthest_overflow_ = std::max(furthest_overflow_, overflow_->tick);
   overflow_->generation = generation;
   overflow_->first_tick = context_.schedule().generation_first_tick();
   overflow_->workers = workers;
@@ -450,9 +451,11 @@ std::optional<Recovery::NextGeneration> Recovery::size_up_last_resort() const {
   return is_worth_trying(best) ? best : expected;
 }
 
-/// The sealer judges the ticks after a saved one by what they turn out to need. An overflow has already done so.
+/// The sealer judges the ticks after a saved one by what they turn out to need. An overflow has already done so, unless
+/// its tick has fitted under another table.
 bool Recovery::is_worth_trying(const NextGeneration& next) const {
-  return starting_point() && !overflow_ ? may_repeat(next.fit()) : next.fit().fits();
+  return starting_point() && (!overflow_ || next.first_tick < furthest_overflow_) ? may_repeat(next.fit())
+                                                                                  : next.fit().fits();
 }
 
 std::optional<bool> Recovery::next_tick_may_fit() const {

@@ -167,6 +167,8 @@ class Recovery {
   std::map<WorkerId, u64> sizes_;
   /// Kept until its tick is saved.
   std::optional<Overflow> overflow_;
+  /// Some generation has had room for the ticks before this one.
+  Tick furthest_overflow_ = kNoTick;
   /// The last generation that was proposed has no room for its first tick. It loads the saved one to answer queries.
   bool only_loads_ = false;
   Impasse impasse_{context_};
