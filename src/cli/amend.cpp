@@ -9,6 +9,7 @@
 #include "cli/operate.hpp"
 #include "cli/run_sources.hpp"
 #include "cluster/folders/amended_folder.hpp"
+#include "cluster/folders/store_folder.hpp"
 #include "cluster/local_cluster.hpp"
 #include "data/amendments/final_link.hpp"
 #include "data/amendments/folder_amendment.hpp"
@@ -75,7 +76,7 @@ std::unique_ptr<data::RunSource> source_for_branch(const AmendArguments& argumen
     return snapshot;
   }
   for (const Path& folder : arguments.stores) {
-    if (!os::FolderLock::is_held(folder)) continue;
+    if (std::ranges::none_of(cluster::with_holders(folder), os::FolderLock::is_held)) continue;
     throw UserError(fmt::format("{}: is in use, so its run may take more inputs; stop that first", folder.string()));
   }
   auto stores = data::FolderSource::of_stores(data::StoreRemains::read(arguments.stores), {}, models);

@@ -46,6 +46,16 @@ void require_readable_format(const Path& folder) {
                   folder.string(), protocol::describe_unreadable_storage(version)));
 }
 
+std::vector<Path> with_holders(const Path& folder) {
+  std::vector<Path> all{folder};
+  if (std::error_code absent; !std::filesystem::exists(folder / protocol::kWitnessFile, absent)) return all;
+  // A store's folder may be a link to another disk, and may be named by a link from elsewhere.
+  const Path named = std::filesystem::absolute(folder / "").lexically_normal().parent_path();
+  for (const Path& store : {named, std::filesystem::canonical(folder)})
+    all.insert(all.end(), {store.parent_path(), store.parent_path().parent_path()});
+  return all;
+}
+
 void keep_scenario_in_store(const Path& folder, const supervisor::FolderOwner& owner, bool with_pages,
                             const Scenario& scenario, const std::stop_token& stop) {
   do {

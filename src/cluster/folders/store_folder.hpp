@@ -14,6 +14,9 @@ inline supervisor::FolderOwner store_owner(u32 id, const supervisor::RunIdentity
 void check_store_folder(const Path& folder, const supervisor::FolderOwner& owner);
 void require_readable_format(const Path& folder);
 
+/// This folder and, if it is a store's, those that may be the folder of its `node` or `up`, nearest first.
+std::vector<Path> with_holders(const Path& folder);
+
 /// A store's folder has the files of a scenario's copy under this prefix, so that stores' folders alone give a
 /// snapshot.
 inline constexpr std::string_view kScenarioPrefix = "scenario-";
