@@ -4,9 +4,9 @@
 
 #include <sstream>
 
+#include "cluster/folders/store_folder.hpp"
 #include "data/snapshots/snapshot_links.hpp"
 #include "http/formats/views.hpp"
-#include "protocol/store/files.hpp"
 
 namespace tickgrid::data {
 namespace {
@@ -25,6 +25,15 @@ void remove_all_ends(const Path& snapshots, const std::string& run) {
   SnapshotLinks(snapshots, run).remove_ends({}, SIZE_MAX);
 }
 
+void remove_noted_ends(const Path& run_folder, const Path& snapshots, const std::string& run) try {
+  remove_all_ends(snapshots, run);
+} catch (const std::runtime_error& error) {
+  throw UserError(
+      fmt::format("{}: may have a link `final` that would lack the run's next inputs ({}); mend that folder or, once "
+                  "nobody can start from that link, delete {}",
+                  snapshots.string(), error.what(), note_in(run_folder).string()));
+}
+
 }  // namespace
 
 void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const std::string& run, Tick last_tick) {
@@ -35,7 +44,7 @@ void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const 
     // That folder may hang, so it is left alone if the name is the same.
     if (std::error_code absent; folder == wanted || std::filesystem::equivalent(folder, wanted, absent)) continue;
     const bool has_finished = SnapshotLinks(folder, run).tick_of(SnapshotLinks::kFinal) >= last_tick;
-    if (!has_finished) remove_all_ends(folder, run);
+    if (!has_finished) remove_noted_ends(run_folder, folder, run);
     // It may only be unmounted just now.
     if (has_finished || wanted.empty()) noted.push_back(folder);
   }
@@ -46,12 +55,9 @@ void note_snapshots_folder(const Path& run_folder, const Path& snapshots, const 
 }
 
 void remove_final_link(const Path& folder, const std::string& run) {
-  const Path whole = std::filesystem::canonical(folder);
-  const bool is_store = std::filesystem::exists(whole / protocol::kWitnessFile);
-  for (const Path& holder :
-       is_store ? std::vector{whole.parent_path(), whole.parent_path().parent_path()} : std::vector{whole}) {
+  for (const Path& holder : cluster::with_holders(folder)) {
     const std::vector<std::string> noted = folders_noted_in(holder);
-    for (const std::string& snapshots : noted) remove_all_ends(snapshots, run);
+    for (const std::string& snapshots : noted) remove_noted_ends(holder, snapshots, run);
     if (!noted.empty()) return;
   }
 }
