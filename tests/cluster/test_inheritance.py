@@ -304,3 +304,57 @@ def test_an_amendment_at_rest_outlives_one_damaged_file(up, scenario, options, t
     cluster = up(scenario, 1, **options)
     assert cluster.await_status("a verdict", lambda now: now["tick"] or "damaged" in now["reason"])["supersedes"]
     assert inputs_of(cluster) == [PLANNED[0], LATE, PLANNED[1]]
+
+
+@pytest.mark.parametrize("damaged", ["oldest", "every", "records"])
+def test_an_amended_run_begins_without_a_part_of_its_past_that_is_damaged(up, scenario, options, tmp_path, damaged):
+    cluster = up(scenario, 1, **options)
+    kept = kept_ticks(cluster.await_status("checkpoints", lambda now: len(now["kept_checkpoints"]) >= 3))[:3]
+    cluster.finish_after(kept[2] + 2)
+    succeed("amend", "--dir", cluster.run_dir, "--add", late_file(tmp_path, kept[2] + 1))
+    folder = cluster.run_dir / "beginning-copy"
+    orders = sorted({int(chunk.name.split("-")[1]) for chunk in folder.glob("checkpoint-*")})
+    spares = [f"checkpoint-{order}-*" for order in orders[:2]]
+    patterns, left = {"oldest": (spares[:1], kept[1:2]), "every": (spares, []), "records": (["archive-*"], kept[:2])}[
+        damaged
+    ]
+    for pattern in patterns:
+        next(folder.glob(pattern)).write_text("damaged")
+
+    cluster = up(scenario, 1, **options)
+    status = cluster.await_status("a verdict", lambda now: now["tick"] or "cannot read" in now["reason"])
+    assert "cannot read" not in status["reason"]
+    assert [tick for tick in kept_ticks(status) if tick < kept[2]] == left
+    first = kept[2] + 1 if damaged == "records" else 0
+    assert first == 0 or cluster.gateway.request("GET", f"/v1/ticks?from={first - 1}").status == 410
+    last, log = kept[2] + 5, write_inputs(tmp_path / "log", inputs_of(cluster))
+    expected = golden.reference(scenario, "--ticks", last + 1, "--inputs", log)
+    assert_complete(cluster.stream(last, first), expected[first:])
+    assert "\nsound" in succeed("verify", "--dir", cluster.run_dir)
+
+
+def test_the_stores_of_a_live_run_are_not_amended_by_any_name(up, scenario, options, tmp_path):
+    (tmp_path / "disk").mkdir(mode=0o700)
+    cluster = up(scenario, 1, **options)
+    cluster.finish_after(5)
+    stores = sorted(cluster.run_dir.glob("stores/*"))
+    stores[0].symlink_to(stores[0].rename(tmp_path / "disk/store"))
+    (tmp_path / "link").symlink_to(stores[1])
+    up(scenario, 1, **options).await_tick(10)
+    for names in stores, [stores[0]], [f"{stores[0]}/"], [tmp_path / "link"]:
+        told = tickgrid("amend", "--stores", *names, "--drop", 1, "--out", tmp_path / "amended")
+        assert told.returncode == 2 and "is in use" in told.stderr, names
+
+
+def test_a_final_that_cannot_be_removed_is_named_with_the_way_out(up, scenario, tmp_path):
+    old = tmp_path / "old"
+    cluster = up(scenario, 1, tick_ms=20, snapshots=old)
+    cluster.finish_after(3)
+    # Unlike a lack of rights, this fails for root too.
+    old.rename(tmp_path / "away")
+    old.symlink_to(old)
+    refused = up(scenario, 1, tick_ms=20, snapshots=tmp_path / "new")
+    note = cluster.run_dir / "snapshots-folder"
+    assert refused.up.wait(TIMEOUT_S) == 2 and f"delete {note}" in refused.complaints()
+    note.unlink()
+    up(scenario, 1, tick_ms=20, snapshots=tmp_path / "new").gateway.add_input(new_fire(0), "live")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/durability/retention.hpp"
+#include "protocol/store/files.hpp"
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -18,6 +19,27 @@ std::vector<const Manifest*> checkpoints_of(const Beginning& beginning) {
   if (beginning.checkpoint) all.push_back(&*beginning.checkpoint);
   return all;
 }
+
+/// One of the origin's chunks, if it has any with bytes.
+std::optional<ChunkRef> chunk_of_origin(const Beginning& beginning) {
+  if (!beginning.checkpoint) return std::nullopt;
+  for (const CheckpointChunk& chunk : beginning.checkpoint->chunks) {
+    if (chunk.ref.size > 0) return chunk.ref;
+  }
+  return std::nullopt;
+}
+
+/// The run can do without a chunk of its Past, so one that cannot be read has no bytes. But if the origin cannot be
+/// read either, the whole folder may only be away, and it throws.
+Bytes read_spare(const std::function<Bytes(const ChunkRef&)>& read, const ChunkRef& spare,
+                 const std::optional<ChunkRef>& of_origin) try {
+  return read(spare);
+} catch (const std::runtime_error&) {
+  if (of_origin) read(*of_origin);
+  return {};
+}
+
+bool is_left_out(const ChunkRef& chunk) { return chunk.size > 0 && chunk.stores.empty(); }
 
 }  // namespace
 
@@ -74,15 +96,23 @@ Instant Founder::advance(Instant now) {
 }
 
 void Founder::read_batch() {
-  std::vector<ChunkRef> refs;
+  std::vector<Copy> copies;
   for (u64 bytes = 0; const Copy& copy : remaining()) {
-    bytes += refs.emplace_back(copy.source).size;
+    bytes += copies.emplace_back(copy).source.size;
     if (bytes >= kEnoughBatchBytes) break;
   }
-  reading_.start(serial_job("read_snapshot", [refs = std::move(refs), read = context_.options.read_first_chunk] {
+  reading_.start(serial_job("read_snapshot", [copies = std::move(copies), read = context_.options.read_first_chunk,
+                                              origin = founding_orders(*context_.options.beginning).back(),
+                                              of_origin = chunk_of_origin(*context_.options.beginning)] {
     Batch batch;
     try {
-      for (const ChunkRef& ref : refs) batch.chunks.push_back(ref.size > 0 ? read(ref) : Bytes{});
+      for (const auto& [source, name] : copies) {
+        const bool is_spare = name.kind == ChunkName::Kind::archive || name.entry != origin;
+        if (source.size == 0)
+          batch.chunks.emplace_back();
+        else
+          batch.chunks.push_back(is_spare ? read_spare(read, source, of_origin) : read(source));
+      }
     } catch (const std::runtime_error& error) {
       batch.error = error.what();
     }
@@ -110,6 +140,11 @@ void Founder::handle(Instant now, JobOutput& output) {
       for (const StoreLocation& store : copyset) chunk.stores.push_back(store.id);
       uploader_.add(chunk, std::move(bytes), copyset);
     }
+    if (is_left_out(chunk)) {
+      context_.effects.warn("snapshot_unreadable",
+                            fmt::format("{} cannot be read, so the run begins without that part of its past",
+                                        chunk_file_name(key_of(copy.source))));
+    }
     uploading_.push_back(std::move(chunk));
   }
 }
@@ -123,7 +158,13 @@ void Founder::propose(Entry& entry) {
   }
   if (!remaining().empty() || !can_form_copyset(context_)) return;
   const auto& [founding, checkpoint, is_paused, past] = *context_.options.beginning;
-  entry.metadata.emplace_back(founding);
+  // Records are served without a gap, so an archive that is left out takes the older ones with it.
+  Founding told = founding;
+  for (auto chunk = stored_.end() - std::ssize(past.archives); const ArchiveRef& archive : past.archives) {
+    if (is_left_out(*chunk++))
+      told.origin.value().superseded.back().inherited_records = checkpoint.value().tick - archive.last_tick;
+  }
+  entry.metadata.emplace_back(std::move(told));
   // A generation's first tick is sealed as it starts.
   const Tick first_tick = checkpoint ? checkpoint->tick + 1 : 0;
   std::ranges::copy_if(founding.planned_inputs, std::back_inserter(entry.schedule),
@@ -135,14 +176,22 @@ void Founder::propose(Entry& entry) {
 
 void Founder::propose_chunks(Entry& entry) const {
   const Beginning& beginning = *context_.options.beginning;
-  auto next_chunk = [this, next = stored_.begin()]() mutable {
-    ChunkRef chunk = *next++;
+  std::span<const ChunkRef> rest = stored_;
+  const auto next_chunk = [&] {
+    ChunkRef chunk = rest.front();
+    rest = rest.subspan(1);
     assign_missing_copies(context_, chunk);
     return chunk;
   };
   const std::vector<LogIndex> orders = founding_orders(beginning);
+  std::size_t manifests = 0;
   for (auto order = orders.begin(); const Manifest* given : checkpoints_of(beginning)) {
     Manifest manifest{*order++, given->tick, given->summary, given->chunks};
+    if (std::ranges::any_of(rest.first(manifest.chunks.size()), is_left_out)) {
+      rest = rest.subspan(manifest.chunks.size());
+      continue;
+    }
+    ++manifests;
     for (CheckpointChunk& chunk : manifest.chunks) chunk.ref = next_chunk();
     entry.metadata.emplace_back(manifest);
     const std::optional<Retention> retention = order != orders.end()
@@ -151,8 +200,9 @@ void Founder::propose_chunks(Entry& entry) const {
     if (retention) entry.metadata.emplace_back(*retention);
   }
   // No rollback may go back beyond the origin.
-  if (orders.size() > 1) entry.metadata.emplace_back(Previous::released);
-  for (const ArchiveRef& archive : beginning.past.archives)
+  if (manifests > 1) entry.metadata.emplace_back(Previous::released);
+  while (std::ranges::any_of(rest, is_left_out)) rest = rest.subspan(1);
+  for (const ArchiveRef& archive : std::span(beginning.past.archives).last(rest.size()))
     entry.metadata.emplace_back(ArchiveRef{next_chunk(), archive.last_tick});
 }
 
