@@ -70,10 +70,14 @@ std::vector<net::HttpServer> Amender::gateways() const {
   return servers;
 }
 
-void Amender::carry_out(cluster::LocalCluster& cluster, const std::function<void()>& stop) {
+bool Amender::carry_out(cluster::LocalCluster& cluster, const std::function<bool()>& stop) {
   const u64 hash = vetted_.amendment.hash;
   os::reach_failpoint("amend_vetted");
-  stop();
+  if (!stop()) {
+    answer({409, "an alarm has halted the run, and nothing is amended; amend it once `up` has ended"});
+    box_.bar_orders(false);
+    return false;
+  }
   os::reach_failpoint("amend_stopped");
   cluster.end_all_but_gateways();
   os::reach_failpoint("amend_ended");
@@ -91,6 +95,7 @@ void Amender::carry_out(cluster::LocalCluster& cluster, const std::function<void
   const Instant deadline = std::chrono::steady_clock::now() + kTimeToTakeVerdict;
   while (box_.holds_verdict(hash) && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(2ms);
   std::this_thread::sleep_for(kTimeToSendVerdict);
+  return true;
 }
 
 void Amender::answer(const http::AmendmentVerdict& verdict) {

@@ -24,8 +24,9 @@ class Amender {
   const std::vector<u32>& leaving_workers() const { return leaving_workers_; }
 
   /// For one that has passed. It ends the cluster, and leaves the folder with the amended run, or if that fails with
-  /// the old one. `stop` brings the run to rest, as far as it can.
-  void carry_out(cluster::LocalCluster& cluster, const std::function<void()>& stop);
+  /// the old one. `stop` brings the run to rest, as far as it can, and returns false if an alarm has halted it. So does
+  /// this then, and refuses the amendment, since its sender cannot have known which ticks are in doubt.
+  bool carry_out(cluster::LocalCluster& cluster, const std::function<bool()>& stop);
 
  private:
   struct Vetted {

@@ -86,13 +86,16 @@ class Up {
  private:
   bool has_past() const { return cluster_.resumes() || !cluster::superseded_in(up_.dir).empty(); }
 
-  cluster::UpArguments amend() {
+  std::variant<int, cluster::UpArguments> amend() {
     cluster::UpArguments again = cluster_.as_scaled(amender_.leaving_workers());
-    amender_.carry_out(cluster_, [this] {
+    const bool has_ended = amender_.carry_out(cluster_, [this] {
+      refresh(kShutdownTimeout);
       // The stop only completes the old run's snapshot, so a run that is in trouble is not waited for.
       const bool is_halted = status_.state == "halted" && !status_.is(protocol::HaltReason::Kind::requested);
       if (!is_halted && status_.state != "recovering") stop_the_run(kTimeToStop, [] { return false; });
+      return !status_.alarmed();
     });
+    if (!has_ended) return ending().value();
     return again;
   }
 

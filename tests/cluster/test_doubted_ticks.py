@@ -1,11 +1,13 @@
 """An alarm withdraws the ticks that it doubts, though they were recorded or saved. Nothing goes on from them."""
 
 import signal
+import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
 from harness import golden
-from harness.local import frozen, send_signal
+from harness.local import TICKGRID, frozen, send_signal
 from hotspot import steady_fire
 from snapshots import ENDLESS, index_of, new_fire, succeed, write_inputs
 from test_remembered_ticks import MARK
@@ -141,3 +143,25 @@ def test_an_amendment_vouches_for_no_tick_that_an_alarm_has_withdrawn(up, tmp_pa
     later = write_inputs(tmp_path / "later.jsonl", [{"tick": wrong + 10, "input": new_fire(0)}])
     succeed("amend", "--dir", cluster.run_dir, "--add", later)
     assert up(scenario, 1, tick_ms=20).await_tick(wrong)["supersedes"][0]["first_changed_tick"] == wrong
+
+
+def test_an_alarm_during_an_amendment_ends_the_launch_and_amends_nothing(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20, environment={"TICKGRID_STRIKE": "amend_vetted:stop"})
+    run, gateway = int(cluster.await_tick(2)["run"], 16), cluster.processes("gateway")[0]["pid"]
+    late = write_inputs(tmp_path / "late.jsonl", [{"tick": 1, "input": new_fire(0)}])
+    with subprocess.Popen([TICKGRID, "amend", "--dir", cluster.run_dir, "--add", late]) as amend:
+        try:
+            eventually("up to freeze", lambda: ") T " in Path(f"/proc/{cluster.up.pid}/stat").read_text())
+            # The gateway is told that it has published the next ticks already, and otherwise.
+            first = cluster.await_tick(0)["tick"] + 1
+            with frozen([gateway]), open(f"/proc/{gateway}/fd/4", "r+b", buffering=0) as memory:
+                for tick in range(first, first + 1000):
+                    memory.seek(tick % 4096 * MARK.size)
+                    memory.write(MARK.pack(tick, 1, run, 0))
+            cluster.await_status("the alarm", lambda now: now["alarm"])
+        finally:
+            cluster.up.send_signal(signal.SIGCONT)
+        assert amend.wait(TIMEOUT_S) != 0
+    assert cluster.up.wait(TIMEOUT_S) == 1 and "the run has halted: " in cluster.complaints()
+    assert not list(cluster.run_dir.glob("superseded/*"))
