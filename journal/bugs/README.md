@@ -566,6 +566,11 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [After an amendment, `latest` went back for ten minutes](bug-latest-went-back.md)
 - [A lead beside a dated tag was ignored](bug-lead-beside-a-dated-tag.md)
 - [Looking at a finished run removed its `final`](bug-looking-removed-final.md)
+- [`amend --stores` took the stores of a live run](bug-amend-takes-live-stores.md)
+- [One damaged spare checkpoint kept an amended run from beginning](bug-damaged-past-bars-the-founding.md)
+- [A failed folder of snapshots barred every start, and named no way out](bug-failed-snapshots-folder-bars-the-start.md)
+- [An amendment hid an alarm](bug-amendment-hides-an-alarm.md)
+- [`snapshot --stores` handed on a tick that an old alarm doubted](bug-rescue-ignores-an-old-alarm.md)
 - [A rescue from an earlier release's stores lacked the refusals in silence](bug-old-stores-lack-refusals.md)
 - [A refused launch closed the folder that it named](bug-refused-launch-closed-a-folder.md)
 - [The same command was taken for another beginning](bug-same-command-was-another-beginning.md)

@@ -77,8 +77,13 @@ void add_body_hashes(std::span<const protocol::Input> logged, std::span<protocol
   }
 }
 
-/// The stores had no refusals, no pause and no hashes of bodies before storage version 15. `dir` may be the folder of
-/// an `up`, or anything.
+/// A log from before storage version 15 has not withdrawn them.
+void drop_doubted_checkpoints(const protocol::RunMetadata& metadata, FolderSource::Catalogue& catalogue) {
+  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });
+}
+
+/// The stores had no refusals, no pause, no hashes of bodies and no alarm's doubt before storage version 15. `dir` may
+/// be the folder of an `up`, or anything.
 void add_what_only_etcd_has(const Path& dir, scenario::Models models, FolderSource::Catalogue& catalogue) try {
   const RunStorage storage(dir, models);
   const LogInspection inspection = inspect_sound_log(storage.etcd(), storage.folders());
@@ -86,6 +91,7 @@ void add_what_only_etcd_has(const Path& dir, scenario::Models models, FolderSour
   catalogue.run.refused_inputs = inspection.log.value().metadata().refused_inputs;
   catalogue.run.is_paused = is_paused(inspection.log.value().metadata());
   add_body_hashes(excerpt_of(inspection.log.value(), {}).inputs, catalogue.run.inputs);
+  drop_doubted_checkpoints(inspection.log.value().metadata(), catalogue);
 } catch (const std::exception&) {
   catalogue.gaps.other.push_back(
       fmt::format("build {} kept the refused keys and the pause in etcd alone; if that can still be started, "
@@ -101,8 +107,7 @@ void require_beginning(const FolderSource::Catalogue& catalogue) {
     return;
   throw UserError(
       "the run has stored no tick and no input yet; resume it, or go back to its scenario, with any --from and "
-      "--inputs "
-      "that it was given");
+      "--inputs that it was given. If `amend --dir` has made it, go back to the old run in superseded/ instead");
 }
 
 }  // namespace
@@ -117,8 +122,7 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
   catalogue.kept = metadata.kept;
   catalogue.runnable_tick = inspection.log->highest_runnable();
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
-  // A log from before storage version 15 has not withdrawn them.
-  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });
+  drop_doubted_checkpoints(metadata, catalogue);
   std::multimap<protocol::ChunkKey, Path> files;
   for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));
   return std::make_unique<FolderSource>(storage.scenario(), std::move(catalogue), std::move(files));

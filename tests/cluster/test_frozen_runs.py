@@ -145,6 +145,14 @@ def test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so(tmp_pat
     assert index["has_every_input"] and not index["complete"]
 
 
+@pytest.mark.parametrize("source", ["--dir", "--stores"])
+def test_a_rescue_hands_on_no_tick_that_an_old_alarm_doubts(tmp_path, source):
+    told = thaw(ROOT / "tests/frozen/alarmed-in-format-14.tar.xz", tmp_path)
+    rescue = tickgrid("snapshot", source, tmp_path / "run", "--out", tmp_path / "rescued")
+    assert rescue.returncode == 0, rescue.stderr
+    assert (json.loads((tmp_path / "rescued/snapshot.json").read_text())["tick"] or 0) < told["first_in_doubt"]
+
+
 @frozen("hotspot-up-killed", formats="10")
 def test_the_word_for_a_refounded_log_is_stored_only_with_the_upgrade(folder, up, archive):
     """The old build could not read it."""
