@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "protocol/coordinator/durability/retention.hpp"
-#include "protocol/store/files.hpp"
 #include "protocol/timing/storage.hpp"
 
 namespace tickgrid::protocol {
@@ -141,9 +140,10 @@ void Founder::handle(Instant now, JobOutput& output) {
       uploader_.add(chunk, std::move(bytes), copyset);
     }
     if (is_left_out(chunk)) {
-      context_.effects.warn("snapshot_unreadable",
-                            fmt::format("{} cannot be read, so the run begins without that part of its past",
-                                        chunk_file_name(key_of(copy.source))));
+      context_.effects.warn(
+          "snapshot_unreadable",
+          fmt::format("the run begins without {}, which cannot be read",
+                      copy.name.kind == ChunkName::Kind::archive ? "its oldest records" : "a kept checkpoint"));
     }
     uploading_.push_back(std::move(chunk));
   }
