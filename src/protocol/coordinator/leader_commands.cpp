@@ -69,6 +69,11 @@ void Leader::accept(Instant now, const Address& gateway, const Command& command)
                                  CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
                                               "the run is stopped, and its nodes are exiting; start them again"});
   }
+  if (std::holds_alternative<Command::Repartition>(command.action) && context_.awaits_upgrade()) {
+    return context_.effects.send(gateway, Lane::control,
+                                 CommandReply{command.request, context_.log.term(), Outcome::conflict, kNoTick,
+                                              "the run has no tiles to move until it is upgraded; see /v1/status"});
+  }
   if (intents_.is_outrun(command) && !is_done_already(command.action))
     return refuse("another order has come meanwhile, so this one is dropped; see /v1/status");
   const Tick published = std::max(tick_to_save(), command.published);
@@ -189,6 +194,13 @@ std::optional<Tick> Leader::tick_to_name(Instant now, const Request& request) co
 bool Leader::owes_answer_to_stop() const {
   const auto is_owed = [](const auto& entry) { return is_stop(entry.second.action) && !entry.second.is_told; };
   return context_.metadata().intent == Intent::stop && std::ranges::any_of(requests_, is_owed);
+}
+
+bool Leader::owes_word_on_saved_tick() const {
+  const auto is_owed = [](const auto& entry) {
+    return relies_on_saved_tick(entry.second.action) && !entry.second.is_told;
+  };
+  return std::ranges::any_of(requests_, is_owed);
 }
 
 bool Leader::is_intent_witnessed() const {
