@@ -652,6 +652,20 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Starved coordinators took the lead from each other without end](bug-starved-coordinators-take-turns.md)
 - [Three times and a height were misread in silence](bug-times-and-heights-misread.md)
 - [A wind outran the tick once the weather before it had changed](bug-weather-outruns-the-tick-after-a-change.md)
+- [An amendment vouched for ticks that an alarm had withdrawn](bug-amendment-vouches-for-withdrawn-ticks.md)
+- [A road whose `tunnel` was "NA" stopped no fire](bug-empty-cell-makes-a-tunnel.md)
+- [A forced upgrade left `first_changed_tick` as it was](bug-forced-upgrade-keeps-first-changed-tick.md)
+- [The map kept ordering forecasts from a gateway that was cut off](bug-forecast-from-a-cut-off-gateway.md)
+- [A save just after a stop left nodes up for good](bug-save-takes-back-the-end.md)
+- [A time that was only in a raster's name was passed over](bug-time-only-in-a-files-name.md)
+- [A wrong record stranded a run with one replica](bug-wrong-record-strands-one-replica.md)
+- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
+- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
+- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
+- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
+- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
+- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
+- [A gateway that was cut from one worker was not ready, though it answered some windows](bug-readiness-beside-a-cut-path.md)
 
 ## Found at 3dd28d8b, and open
 
@@ -659,17 +673,10 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [Loading is outside the memory budget](bug-loading-is-outside-the-budget.md)
 - [A large tile takes its worker over the limit](bug-large-tile-breaks-the-limit.md)
 - [One copyset takes a writer's whole part](bug-one-copyset-takes-a-whole-part.md)
-- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
-- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
-- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
 - [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
 - [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
 - [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
-- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
-- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
-- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
-- [A gateway that is cut from one worker is not ready, though it answers some windows](bug-readiness-beside-a-cut-path.md)
 - [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
 
