@@ -679,6 +679,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
 - [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
+- [Some dates of a weather raster are passed over](bug-labels-that-are-passed-over.md)
 
 ## Later: the tests themselves
 
