@@ -220,4 +220,4 @@ In storage version 15, an entry may have a `Withdrawal`: `[first_tick]`. It adds
 
 A gateway's `published.synced` holds marks of 32 bytes: the tick, its fingerprint, the run and a hash of its inputs and builds. The hash of them all (8) follows.
 
-In storage version 15, an entry may have a `FollowsClock`: `[true]`, or `[]` once a launch no longer does. An image, a `History` and an `Excerpt` may end with the same fact.
+In storage version 15, a `Manifest` may end with `is_unchecked`. An entry may have a `FollowsClock`: `[true]`, or `[]` once a launch no longer does. An image, a `History` and an `Excerpt` may end with the same fact.

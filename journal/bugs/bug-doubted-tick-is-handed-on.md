@@ -28,13 +28,13 @@ So no reader needs to know of alarms, and a restart computes those ticks again. 
 **Cost.** A tick that was announced as saved can be taken back, though it may have been right. The replay starts from a kept checkpoint, or from tick 0 if the grid is too large for any to be kept.
 A log with a `Withdrawal` has storage version 15. With two replicas, a writer of snapshots asks for the status every second.
 
-**What is left.** The wrong tick is saved until the alarm comes, which [waiting cannot prevent](bug-resumed-from-a-doubted-tick.md#what-waiting-cannot-find). A snapshot that somebody took meanwhile cannot know, and `verify` only reads it.
+**What is left.** The wrong tick is saved until the alarm comes, which [waiting cannot prevent](bug-resumed-from-a-doubted-tick.md#what-waiting-cannot-find). Since then [a second computation comes before such a save](bug-lone-replicas-tick-is-saved.md), or else in `verify`.
 
 **Tests.** `test_doubted_ticks.py`, `withdrawal_test.cpp`, `Stall.NoRestartResumesFromASavedTickThatAnAlarmDoubts`, and `resumes_rightly` in `replica_agreement.pml`, which now covers the records too.
 
 ## A lone replica's wrong tick with no alarm
 
-If the sound replica never computed the tick, nothing differs, and `test_unchecked_replica.py` still fails. No second computation was built for that.
+If the sound replica never computed the tick, nothing differs. These were the places for a second computation, before [a crew of any workers](bug-lone-replicas-tick-is-saved.md) was built.
 
 | where it could run | why not |
 | --- | --- |

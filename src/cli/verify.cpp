@@ -175,6 +175,7 @@ data::AuditReport audit_snapshot(const Path& folder, scenario::Models models) {
     if (excerpt.checkpoint)
       data::audit_checkpoint("saved", *excerpt.checkpoint, *snapshot.scenario().kernel, read, report);
     snapshot.require_complete();
+    if (report.sound) data::audit_unchecked_tick(snapshot.scenario(), excerpt, report);
   } catch (const UserError& error) {
     report.fail(error.what());
   }

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "data/replay.hpp"
 #include "grid/step/snapshot.hpp"
+#include "os/build.hpp"
 #include "os/folder.hpp"
+#include "os/resources.hpp"
 #include "protocol/store/files.hpp"
 
 namespace tickgrid::data {
@@ -36,6 +39,28 @@ std::optional<Bytes> sound_chunk(const protocol::ChunkKey& key, const Path& path
 }
 
 }  // namespace
+
+void audit_unchecked_tick(const Scenario& scenario, const protocol::Excerpt& excerpt, AuditReport& report) {
+  if (!excerpt.checkpoint || !excerpt.checkpoint->is_unchecked) return;
+  const Tick tick = excerpt.checkpoint->tick;
+  const auto doubt = [&](std::string_view why) {
+    report.doubt(fmt::format("unknown: whether tick {} is right; it rests on a lone replica, and {}", tick, why));
+  };
+  const auto mixes_models = [&](const protocol::Build& build) {
+    return build.basis == protocol::Build::Basis::forced && build.first_tick > 0 && build.first_tick <= tick;
+  };
+  if (std::ranges::any_of(excerpt.builds, mixes_models)) return doubt("no one build has computed it");
+  if (excerpt.checkpoint->decompressed_bytes() > os::process_memory_bytes() / 2)
+    return doubt("this machine has too little memory to compute it again");
+  Replay replay(scenario, excerpt.inputs, os::usable_cores());
+  replay.step_through(tick);
+  if (replay.summary() == excerpt.checkpoint->summary)
+    report.lines.push_back(fmt::format("tick {} rested on a lone replica; a second computation agrees", tick));
+  else if (std::ranges::count(builds_of_tick(excerpt.builds, tick), os::build_id()) == 0)
+    doubt("this build computes it differently; verify it with the run's own");
+  else
+    report.fail(fmt::format("wrong: tick {} rested on a lone replica, and a second computation differs", tick));
+}
 
 Audit::Audit(const protocol::RunState& log, const StoreFolders& folders) : metadata_(log.metadata()) {
   for (const protocol::Manifest* manifest : metadata_.checkpoints()) {

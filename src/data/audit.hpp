@@ -6,7 +6,7 @@
 #include "base/bytes.hpp"
 #include "grid/model/scenario.hpp"
 #include "os/files.hpp"
-#include "protocol/log/log.hpp"
+#include "protocol/excerpt.hpp"
 
 namespace tickgrid::data {
 
@@ -40,6 +40,9 @@ using ChunkReader = std::function<std::optional<Bytes>(const protocol::ChunkRef&
 /// Checks that the chunks add up to the tick that was published. The report calls it "`kind` tick T".
 void audit_checkpoint(std::string_view kind, const protocol::Manifest& manifest, const Kernel& model,
                       const ChunkReader& read, AuditReport& report);
+
+/// If some tick up to the excerpt's checkpoint has been computed by a lone replica only, computes them all again.
+void audit_unchecked_tick(const Scenario& scenario, const protocol::Excerpt& excerpt, AuditReport& report);
 
 class Audit {
  public:

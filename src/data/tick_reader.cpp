@@ -119,6 +119,7 @@ void TickReader::pack(const JobRunner& runner, const Take& take) {
   const std::shared_ptr<grid::Snapshot> grid = replay_->shard().snapshot({grid::kAllKeys}, protocol::kUsualChunkBytes);
   const protocol::MemoryBudget budget(os::process_memory_bytes(), 1);
   protocol::Manifest manifest{.tick = tick_, .summary = replay_->summary()};
+  manifest.is_unchecked = excerpt_.checkpoint && excerpt_.checkpoint->is_unchecked;
   manifest.chunks.resize(grid->chunk_count());
   Progress progress(fmt::format("packing tick {}", tick_), manifest.chunks.size());
   const auto pack_one = [&](const JobThread&, std::size_t number) {

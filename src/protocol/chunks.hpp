@@ -66,6 +66,8 @@ struct Manifest {
   Epoch epoch{};  ///< in which the tick ran
   /// Nobody has asked for it to be kept, so it goes when it is old. Only set among the kept ones.
   bool is_kept_briefly = false;
+  /// In a run with two replicas, some tick up to this one has been computed only once.
+  bool is_unchecked = false;
 
   /// Of one copy.
   u64 bytes() const {

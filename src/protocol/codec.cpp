@@ -108,6 +108,8 @@ template <>
 constexpr std::size_t kSizeBefore15<Excerpt> = 8;
 template <>
 constexpr std::size_t kSizeBefore15<Origin> = 3;
+template <>
+constexpr std::size_t kSizeBefore15<Manifest> = 6;
 
 class Writer {
  public:

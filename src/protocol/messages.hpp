@@ -492,6 +492,8 @@ struct RebuildOrder {
   /// Only for a member of the crew whose log does not go back so far: those after `saved_tick`, through `last_tick`.
   std::vector<PastTable> tables;
 
+  /// Nothing is lost. The crew replays the whole grid as one shard, by `tables` alone, and only reports its summary.
+  bool is_check() const { return lost.empty(); }
   bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
   /// The rest only send their logs, and step on.
   bool has_in_crew(WorkerId worker) const { return std::ranges::count(crew, worker, &CrewMember::id) > 0; }

@@ -1,7 +1,9 @@
 // A program with one model, in which one tile misbehaves in tick 20, as the scenario says. That tile also flips a bit
-// of its state in any process for which a test has made the file $FLIP_FOLDER/PID.
+// of its state in any process for which a test has made the file $FLIP_FOLDER/PID. While there is a file
+// $FLIP_FOLDER/once, no process can step a tick a second time.
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <stdexcept>
 #include <thread>
@@ -42,10 +44,17 @@ class Faulty {
  private:
   static constexpr std::int64_t kSide = 16 * kTileSide;
 
+  static void step_once(Tick tick) {
+    static std::atomic<Tick> last = -1;
+    if (tick <= last) throw std::runtime_error("cannot step a tick twice");
+    last = tick;
+  }
+
   void misbehave(Tile<Faulty>& tile) const {
     const char* folder = std::getenv("FLIP_FOLDER");
     if (folder != nullptr && std::filesystem::remove(std::filesystem::path(folder) / std::to_string(getpid())))
       tile.cells().age[0][0] ^= 1U << 20;
+    if (folder != nullptr && std::filesystem::exists(std::filesystem::path(folder) / "once")) step_once(tile.tick());
     if (tile.tick() != 20) return;
     if (throws_) throw std::runtime_error("the fuel table has no such row");
     if (uses_pid_) tile.cells().age[0][0] += std::uint32_t(getpid());

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
 from harness import golden
+from harness.gateway import UNREACHABLE
 from harness.local import frozen, send_signal
 from hotspot import steady_fire
 from snapshots import ENDLESS, index_of, new_fire, succeed, write_inputs
@@ -61,8 +62,52 @@ def assert_resumes_rightly(up, scenario, beyond, first=0, **options):
     return status
 
 
+def let_no_check_succeed(folder):
+    """As when the workers have no memory to spare for one."""
+    (folder / "once").touch()
+
+
+def test_no_wrong_tick_is_saved_once_the_sound_replica_is_dropped(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, **OPTIONS)
+    await_protection(cluster, 1)
+    with frozen([pid_of(cluster, 0)]):
+        cluster.await_status("the drop", lambda status: status["unprotected_shards"])
+        sound = save(cluster)
+        wrong = spoil_the_survivor(cluster, scenario, tmp_path)
+        with suppress(*UNREACHABLE):
+            assert cluster.gateway.request("POST", "/v1/save").status != 200, "a wrong tick is saved"
+        assert cluster.up.wait(TIMEOUT_S) == 1 and "a second computation differs" in cluster.complaints()
+    assert tickgrid("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "left", executable=FAULTY).returncode == 0
+    assert index_of(tmp_path / "left")["tick"] == sound < wrong
+    assert_resumes_rightly(up, scenario, wrong)
+
+
+def test_verify_computes_a_snapshot_again_that_rests_on_a_lone_replica(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    let_no_check_succeed(tmp_path)
+    cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, **OPTIONS)
+
+    def verify_a_snapshot(name):
+        save(cluster)
+        assert (
+            tickgrid("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / name, executable=FAULTY).returncode == 0
+        )
+        return tickgrid("verify", "--from", tmp_path / name, executable=FAULTY)
+
+    await_protection(cluster, 1)
+    with frozen([pid_of(cluster, 0)]):
+        cluster.await_status("the drop", lambda status: status["unprotected_shards"])
+        sound = verify_a_snapshot("sound")
+        assert sound.returncode == 0 and "a second computation agrees" in sound.stdout
+        spoil_the_survivor(cluster, scenario, tmp_path)
+        wrong = verify_a_snapshot("wrong")
+        assert wrong.returncode == 1 and "a second computation differs" in wrong.stdout
+
+
 def test_a_wrong_tick_that_was_saved_is_handed_to_nobody_after_the_alarm(up, tmp_path):
     scenario, shared = faulty_scenario(tmp_path, ticks=100_000), tmp_path / "shared"
+    let_no_check_succeed(tmp_path)
     cluster = up(
         scenario,
         2,
@@ -108,6 +153,7 @@ def test_a_branch_that_has_no_sound_checkpoint_left_computes_its_past_again(up, 
     scenario = faulty_scenario(tmp_path, ticks=100_000)
     parent = up(scenario, 1, "parent", tick_ms=0, ticks=30, snapshots=tmp_path / "shared", program=FAULTY)
     parent.finish()
+    let_no_check_succeed(tmp_path)
     origin = {"from_": tmp_path / "shared/final"}
     cluster = up(scenario, 2, environment={"FLIP_FOLDER": str(tmp_path)}, ticks=100_000, **origin, **OPTIONS)
     run = int(await_protection(cluster, 1)["run"], 16)

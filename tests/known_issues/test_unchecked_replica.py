@@ -1,15 +1,17 @@
-"""See journal/bugs/bug-resumed-from-a-doubted-tick.md."""
+"""See journal/bugs/bug-lone-replicas-tick-is-saved.md."""
 
 import pytest
 from cluster import eventually
 from harness import golden
 from harness.local import frozen
+from test_doubted_ticks import let_no_check_succeed
 from test_replicas import await_protection, pid_of
 from test_threads import FAULTY, faulty_scenario
 
 
-@pytest.mark.xfail(shows="a wrong tick is saved", strict=False, reason="nothing computes its ticks a second time")
-def test_no_wrong_tick_is_saved_once_the_sound_replica_is_dropped(start, tmp_path):
+@pytest.mark.xfail(shows="a wrong tick is saved", strict=False, reason="the save goes on without a second computation")
+def test_no_wrong_tick_is_saved_though_the_workers_cannot_compute_it_again(start, tmp_path):
+    let_no_check_succeed(tmp_path)
     options = {"replicas": 2, "checkpoint_every": 0, "program": FAULTY, "environment": {"FLIP_FOLDER": str(tmp_path)}}
     cluster = start(faulty_scenario(tmp_path, ticks=100_000).read_text(), 2, **options)
     await_protection(cluster, 1)

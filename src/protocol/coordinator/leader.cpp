@@ -55,7 +55,7 @@ void Leader::handle(Instant now, Received received) {
                  [&](WorkerHeartbeat& heartbeat) { hear(now, heartbeat); },
                  [&](ProfileReport& report) { sealer_.observe(now, std::move(report)); },
                  [&](RebuildProgress& progress) {
-                   if (rebuilds_.handle(now, progress)) next_review_ = now;
+                   if (rebuilds_.handle(now, progress) || save_check_.handle(now, progress)) next_review_ = now;
                  },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
@@ -253,6 +253,7 @@ Instant Leader::advance(Instant now) {
     recovery_.examine(now, sealer_.has_gained_memory(), protection_.needs_restart(),
                       is_cluster_leaving() || context_.detector.all_workers_are_leaving());
     follow_rebuild(now);
+    check_save(now);
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
@@ -282,6 +283,11 @@ void Leader::follow_rebuild(Instant now) {
 
 void Leader::update_unreached_helpers(Instant now) {
   for (const Member& helper : rebuilds_.unreached_helpers()) broadcaster_.bring_up_to_date(now, helper);
+}
+
+void Leader::check_save(Instant now) {
+  if (!context_.begun() || alarmed() || trust_.is_in_doubt() || context_.awaits_upgrade()) return save_check_.abandon();
+  if (std::optional<Alarm> alarm = save_check_.review(now, sealer_.known_load())) raise(*std::move(alarm));
 }
 
 void Leader::write(Instant now) {
@@ -332,7 +338,7 @@ void Leader::draft(Instant now, Entry& entry) {
   note_departure();
   save_if_all_workers_leave();
   try {
-    if (!alarmed()) checkpoints_.save(now, entry);
+    if (!alarmed()) checkpoints_.save(now, entry, save_check_.verdict());
   } catch (const Violation& violation) {
     raise(alarm_for(violation));
   }

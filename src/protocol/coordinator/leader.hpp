@@ -11,6 +11,7 @@
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/recovery.hpp"
 #include "protocol/coordinator/recovery/rollback_limit.hpp"
+#include "protocol/coordinator/recovery/save_check.hpp"
 #include "protocol/coordinator/ticks/log_broadcaster.hpp"
 
 namespace tickgrid::protocol {
@@ -96,6 +97,7 @@ class Leader {
   void call_roll(Instant now);
   void follow_rebuild(Instant now);
   void update_unreached_helpers(Instant now);
+  void check_save(Instant now);
   /// The first alarm keeps its text. A later one can only widen the doubt.
   void raise(Alarm alarm);
 
@@ -198,6 +200,7 @@ class Leader {
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
+  SaveCheck save_check_{context_};
   PathWaits path_waits_{context_, checkpoints_};
   Archiver archiver_;
   Founder founder_{context_};

@@ -126,7 +126,7 @@ void Schedule::apply(const ScheduleChange& change) {
     cutovers_.clear();
     checkpoint_.reset();
     seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
-    last_disputable_ = settled_ = recorded();
+    last_disputable_ = settled_ = last_unpaired_ = recorded();
   };
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
@@ -136,6 +136,10 @@ void Schedule::apply(const ScheduleChange& change) {
   };
   const auto seal = [&](const Seal& next) {
     ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
+    const auto is_unpaired = [&](const Layout& layout) {
+      return layout.first_tick <= next.recorded && !std::ranges::all_of(*layout.shards, &ReplicaSet::is_pair);
+    };
+    if (std::ranges::any_of(layouts_, is_unpaired)) last_unpaired_ = next.recorded;
     seal_ = next;
     if (recorded() >= last_disputable_) settled_ = recorded();
     while (layouts_.size() > 1 && layouts_[1].first_tick <= recorded()) {

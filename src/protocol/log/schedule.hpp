@@ -156,6 +156,8 @@ class Schedule {
   /// A difference that shows from now on arose after this tick. It is the recorded one, except that it stands still
   /// from a drop until last_disputable() is recorded.
   Tick settled() const { return settled_; }
+  /// Two replicas of every shard have computed each of this generation's recorded ticks after this one.
+  Tick last_unpaired() const { return last_unpaired_; }
   const std::vector<Input>& inputs() const { return inputs_; }
   /// The sums of what memory/inputs.hpp gives for each of the inputs.
   u64 input_log_bytes() const { return input_log_bytes_; }
@@ -197,9 +199,10 @@ class Schedule {
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
   Spares spares_;
-  /// An image has neither, and so counts as if a replica had just been dropped.
+  /// An image has none of these, and so counts as if a replica had just been dropped.
   Tick last_disputable_ = seal_.horizon;
   Tick settled_ = generation_first_tick_ - 1;
+  Tick last_unpaired_ = seal_.recorded;
 };
 
 }  // namespace tickgrid::protocol

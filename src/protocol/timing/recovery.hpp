@@ -38,6 +38,10 @@ inline constexpr Duration kDropLaggardAfter = kDeadAfter;
 inline constexpr Duration kDropBlockingLaggardAfter = kHeartbeatInterval;
 /// Pairs that have proved too small are not tried again for this long, since each switch moves half of the grid.
 inline constexpr Duration kRetryPairsAfter = 60s;
+/// The check of a lone replica's ticks gets a crew that should need no more than the first of these, if there is one.
+/// The save goes on without it after the second.
+inline constexpr Duration kQuickSaveCheck = 1s;
+inline constexpr Duration kLongestSaveCheck = 5s;
 
 static_assert(kLeastWaitToCover < kMostWaitToCover && kMostWaitToCover + kTimeToCover < kUsualPeriod);
 static_assert(kRequestFramesBothLackAfter + kMostAllowanceForQueues < kDropLaggardAfter);

@@ -153,5 +153,65 @@ TEST_F(DifferingResult, IsNotAwaitedForEverFromAGatewayThatHearsNoLeader) {
   EXPECT_TRUE(comes([&] { return log().saved_tick() > tick; }, 10s));
 }
 
+class SaveCheck : public DifferingResult {
+ protected:
+  SaveCheck() {
+    run.watch_sends([this](const Process&, const Send& send) {
+      const auto* order = std::get_if<RebuildOrder>(&send.message);
+      if (order != nullptr && !order->crew.empty()) checked.insert(order->last_tick);
+    });
+  }
+
+  /// Does so to each word of the crew's, which arrives unless it returns false.
+  void tamper_with_progress(std::function<bool(RebuildProgress&)> tamper) {
+    run.world().admits = [tamper = std::move(tamper)](Process&, Event& event) {
+      auto* received = std::get_if<Received>(&event);
+      auto* progress = received != nullptr ? std::get_if<RebuildProgress>(&received->message) : nullptr;
+      return progress == nullptr || tamper(*progress);
+    };
+  }
+
+  std::set<Tick> checked;
+};
+
+TEST_F(SaveCheck, IsNotMadeWhileEveryShardIsAPair) {
+  const Tick tick = log().schedule().horizon() + 30;
+  ASSERT_TRUE(comes([&] { return log().saved_tick() > tick; }));
+  EXPECT_THAT(checked, testing::IsEmpty());
+  EXPECT_FALSE(log().metadata().saved->is_unchecked);
+}
+
+TEST_F(SaveCheck, ComesBeforeTheSaveOfALoneReplicasTickAndMakesNoTickLate) {
+  const Tick tick = drop_the_sound_replica();
+  const std::size_t before = run.ticks.size();
+  ASSERT_TRUE(comes([&] { return log().saved_tick() > tick; }));
+  EXPECT_THAT(checked, testing::Contains(log().saved_tick()));
+  EXPECT_FALSE(log().metadata().saved->is_unchecked);
+  EXPECT_EQ(log().schedule().generation(), Generation{1});
+  for (const auto& published : std::span(run.ticks).subspan(before)) EXPECT_LT(published.lag, 20ms);
+}
+
+TEST_F(SaveCheck, ThatDiffersRaisesAnAlarmThatDoubtsNoSavedTick) {
+  tamper_with_progress([](RebuildProgress& progress) {
+    if (progress.summary) ++progress.summary->digest;
+    return true;
+  });
+  drop_the_sound_replica();
+  expect_an_alarm_that_doubts_no_saved_tick();
+  EXPECT_THAT(log().metadata().alarm, testing::HasSubstr("a second computation differs"));
+  EXPECT_LE(log().saved_tick(), last_compared);
+}
+
+TEST_F(SaveCheck, ThatCannotFinishStopsNoSavingAndMarksEveryLaterCheckpoint) {
+  tamper_with_progress([](RebuildProgress&) { return false; });
+  drop_the_sound_replica();
+  ASSERT_TRUE(comes([&] { return log().saved_tick() > last_compared; }, 15s));
+  EXPECT_TRUE(log().metadata().saved->is_unchecked);
+  tamper_with_progress([](RebuildProgress&) { return true; });
+  const Tick tick = log().schedule().horizon();
+  ASSERT_TRUE(comes([&] { return log().saved_tick() > tick; }));
+  EXPECT_TRUE(log().metadata().saved->is_unchecked);
+}
+
 }  // namespace
 }  // namespace tickgrid::sim

@@ -224,7 +224,7 @@ void Checkpoints::follow_yielding(Instant now) {
   if (current_) due_at_ += passed;
 }
 
-void Checkpoints::save(Instant now, Entry& entry) {
+void Checkpoints::save(Instant now, Entry& entry, std::optional<bool> is_checked) {
   follow_yielding(now);
   drop_kept_checkpoints(now, entry);
   if (!current_) return withdraw_abandoned_order(entry);
@@ -246,8 +246,8 @@ void Checkpoints::save(Instant now, Entry& entry) {
                              current_->order.tick < context_.last_tick() && context_.metadata().intent == Intent::run &&
                              context_.options.replicas > 1;
     const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger() || holds_ticks;
-    if (!may_replace || awaits_word) return;
-    if (!write_manifest(entry)) return;
+    if (!may_replace || awaits_word || !is_checked) return;
+    if (!write_manifest(*is_checked, entry)) return;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
@@ -285,9 +285,11 @@ bool Checkpoints::may_be_disputed(Instant now) {
   return !is_recorded || std::ranges::any_of(context_.detector.gateways(), is_awaited);
 }
 
-bool Checkpoints::write_manifest(Entry& entry) {
+bool Checkpoints::write_manifest(bool is_checked, Entry& entry) {
   if (!current_->unwritten) {
+    const std::optional<Manifest>& saved = context_.metadata().saved;
     current_->unwritten = assemble();
+    current_->unwritten->is_unchecked = !is_checked || (saved && saved->is_unchecked);
     current_->retention = plan_retention(context_.options, context_.metadata(), *current_->unwritten);
   }
   std::vector<CheckpointChunk>& chunks = current_->unwritten->chunks;

@@ -32,8 +32,8 @@ class Checkpoints {
 
   /// Adds the manifest to the entry once every part is stored, the tick is recorded and beyond dispute, and the
   /// previous manifest is witnessed. Abandons a checkpoint that cannot finish. Throws a Violation if the parts
-  /// do not add up.
-  void save(Instant now, Entry& entry);
+  /// do not add up. The manifest also waits for `is_checked`, which is SaveCheck::verdict().
+  void save(Instant now, Entry& entry, std::optional<bool> is_checked = true);
   /// Adds an order for `tick`, if one is due or `comes_to_rest` is set. That means that the workers will stop after
   /// `tick`, because the run pauses, halts or ends there. `next` is the layout of tick+1.
   void order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry);
@@ -147,7 +147,7 @@ class Checkpoints {
   bool may_be_disputed(Instant now);
   Manifest assemble() const;
   /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
-  bool write_manifest(Entry& entry);
+  bool write_manifest(bool is_checked, Entry& entry);
 
   const LeaderContext& context_;
   Quarantine& quarantine_;

@@ -143,6 +143,7 @@ void Founder::propose_chunks(Entry& entry) const {
   const std::vector<LogIndex> orders = founding_orders(beginning);
   for (auto order = orders.begin(); const Manifest* given : checkpoints_of(beginning)) {
     Manifest manifest{*order++, given->tick, given->summary, given->chunks};
+    manifest.is_unchecked = given->is_unchecked;
     for (CheckpointChunk& chunk : manifest.chunks) chunk.ref = next_chunk();
     entry.metadata.emplace_back(manifest);
     const std::optional<Retention> retention = order != orders.end()

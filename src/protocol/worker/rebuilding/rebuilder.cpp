@@ -98,7 +98,8 @@ void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& ord
     ++attempt->progress.steps;
   if (!attempt->order) {
     attempt->order = std::make_shared<const RebuildOrder>(order);
-    if (now > uploads_wait_until_ + kUploadsWaitAgainAfter) uploads_wait_until_ = now + kUploadsWaitFor;
+    if (!order.is_check() && now > uploads_wait_until_ + kUploadsWaitAgainAfter)
+      uploads_wait_until_ = now + kUploadsWaitFor;
   }
   if (order.rest_tick && !attempt->verified_order) attempt->verified_order = std::make_shared<RebuildOrder>(order);
 }
@@ -118,8 +119,9 @@ void Rebuilder::begin(Instant now, const TickLoop* loop, u64 room_bytes) {
   attempt.timed_at = now;
   attempt.sends_again_until = now + kStaleLinksBreakWithin;
   attempt.streams.keep_first_parts(first_parts_bytes(room_bytes));
-  attempt.tables.emplace(context_.schedule, attempt.order, loop != nullptr ? &loop->sent_log() : nullptr);
-  if (loop != nullptr) {
+  const bool has_log = loop != nullptr && !order.is_check();
+  attempt.tables.emplace(context_.schedule, attempt.order, has_log ? &loop->sent_log() : nullptr);
+  if (has_log) {
     const SentLog& log = loop->sent_log();
     const bool is_source = !order.replays(context_.shard()) && order.last_tick > order.saved_tick;
     if (is_source && log.lacks_through() > order.saved_tick) return fail("no longer has all that it has sent", true);
@@ -187,6 +189,7 @@ void Rebuilder::handle(Instant now, Event& event) {
 
 bool Rebuilder::is_outdated(const RebuildOrder& order) const {
   const Schedule& schedule = context_.schedule;
+  if (order.is_check()) return order.generation < schedule.generation();
   return std::pair(order.generation, order.last_tick + 1) < std::pair(schedule.generation(), schedule.recorded());
 }
 

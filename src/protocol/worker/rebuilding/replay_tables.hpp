@@ -10,7 +10,7 @@ namespace tickgrid::protocol {
 class ReplayTables {
  public:
   ReplayTables(const Schedule& schedule, const std::shared_ptr<const RebuildOrder>& order, const SentLog* log)
-      : schedule_(schedule), last_tick_(order->last_tick) {
+      : schedule_(schedule), last_tick_(order->is_check() ? std::numeric_limits<Tick>::max() : order->last_tick) {
     for (const PastTable& past : order->tables) {
       ensure(past.table.valid(), kLacksTables);
       past_[past.first_tick] = {order, &past.table};

@@ -45,6 +45,7 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
   find_next_ranges();
   knows_chunks_ = tick_ == kNoTick || owned_next().empty();
   if (is_routed()) fetcher_.expect_stale_links();
+  if (order_->is_check()) return;
 
   // The links to the survivors that it will send to are tried now, and not while those are waiting.
   const Layout& layout = context_.schedule.layout_at(order_->last_tick + 1);
