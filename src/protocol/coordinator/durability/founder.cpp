@@ -192,6 +192,7 @@ void Founder::propose_chunks(Entry& entry) const {
       continue;
     }
     ++manifests;
+    manifest.is_unchecked = given->is_unchecked;
     for (CheckpointChunk& chunk : manifest.chunks) chunk.ref = next_chunk();
     entry.metadata.emplace_back(manifest);
     const std::optional<Retention> retention = order != orders.end()

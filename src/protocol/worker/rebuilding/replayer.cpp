@@ -47,6 +47,7 @@ Replayer::Replayer(const WorkerContext& context, const LiveModel& model, std::sh
   // Half of the room is for the tiles' second copy, which is made only at the end.
   fetcher_.limit_bytes(room_bytes_ / 2 / kLoadedChunkCopies);
   if (is_routed()) fetcher_.expect_stale_links();
+  if (order_->is_check()) return;
 
   // The links to the survivors that it will send to are tried now, and not while those are waiting.
   const Layout& layout = context_.schedule.layout_at(order_->last_tick + 1);
