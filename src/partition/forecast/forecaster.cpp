@@ -55,6 +55,7 @@ void Forecaster::observe(const LoadSample& sample) {
   const auto gain = [&](double memory) { return 1 - std::exp(-ticks / (memory * std::max(work_ticks_, 1.0))); };
   const Gains gains{gain(tuning_.size_trend_memory), gain(tuning_.cost_trend_memory)};
   SurgeFinder surges(measured_.total().level, sample.profiles.size(), tuning_.surge_contrast);
+  const double bytes_before = measured_.total().level.bytes;
   measured_.clear();
   for (const auto& [piece, profile, jumped, before] : measurements_) {
     const auto [slowness, correction] = scales[profile];
@@ -65,6 +66,7 @@ void Forecaster::observe(const LoadSample& sample) {
     measured_.append(piece->range, estimate);
     if (!jumped) surges.compare(piece->range, before.level, load, ticks);
   }
+  if (ticks > 0) growth_ = std::lerp(growth_, (measured_.total().level.bytes - bytes_before) / ticks, gains.size);
   surges_ = surges.confirmed();
   tick_ = sample.tick;
   forecast_.reset();
@@ -168,6 +170,8 @@ Forecast Forecaster::forecast(Tick tick, double wariness) {
   next.tuning_ = tuning_;
   next.sample_tick_ = tick_;
   next.sampled_ = measured_.total();
+  // Pieces of scattered messages are cut anew in each sample. What one loses may be dismissed, while another gains it.
+  next.sampled_.trend.bytes = std::min(next.sampled_.trend.bytes, growth_);
   work_ticks_ = next.at(tick).work_ticks;
   const double least_growth = tuning_.front_growth / (1 + wariness);
   LoadMap additions = advance_fronts(measured_, work_ticks_, least_growth, wariness * tuning_.front_margin);

@@ -87,6 +87,7 @@ class Forecaster {
   Tuning tuning_;
   std::optional<Tick> tick_;  ///< of the last sample
   double work_ticks_ = 8;     ///< how far trends were last followed
+  double growth_ = 0;         ///< of the whole grid, in bytes for each tick
   LoadMap measured_;
   std::vector<GrowingPatch> surges_;    ///< in the last sample
   std::deque<Activation> activations_;  ///< the new tiles that no sample has measured yet, by ascending tick
