@@ -40,3 +40,17 @@ in one setting that had run well, the largest radius fell by half.
 
 **A halt on the forecast alone** also failed `test_the_sent_log_gives_way_to_tiles` once, two ticks after its fire had stopped growing. The leader extends the trend by the age of its last sample plus 8 ticks.
 That fire's forecast came within 4% of the room: with 92 MiB for 96 it halted there at the first try. It grew by nearly 3% a tick, so a sample that was two ticks late would be enough. [That has its own page](bug-halt-on-a-stale-trend.md).
+
+## The trend that was not there
+
+**The wrong guess** was that the exemption of small inputs let the series fill the workers. With that narrowed, it halted just as before, at two thirds of the room.
+
+**The cause.** The leader expected a steady load of 16 MB to grow by 0.9 MB in each tick. The pieces of scattered messages are cut anew in each sample. A piece that seems to lose most of its load
+is not believed, while the one that gains it is, so their trends added up to far more than nothing.
+
+**The fix.** The whole grid's trend in bytes is now no more than that of the samples' totals. `Forecaster.ExpectsNoGrowthOfALoadThatOnlyMovesAbout` shows it.
+
+A small input may now have only an eighth of the room that the samples leave, or 512 KiB, and only the latter until the workers have stepped. A worker that has only loaded counts what was sent to it as what it sends.
+So a restart gives a paused run no more room. The tests are now in `tests/cluster/test_scattering_inputs.py`.
+
+**Still open.** Inputs of under 512 KiB are taken while their tiles fit, since a full run must not refuse a point ignition, so enough of them can fill it. And an amendment to a stopped cluster cannot know its workers.

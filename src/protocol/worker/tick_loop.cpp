@@ -518,7 +518,9 @@ void TickLoop::describe(WorkerHeartbeat& heartbeat) const {
   heartbeat.figures = {context_.id(), last_outcome_.summary.cells, context_.options.resident_bytes(),
                        last_outcome_.elapsed};
   heartbeat.tile_bytes = shard_->tiles().weight();
-  heartbeat.message_load_bytes = MemoryBudget::message_load_bytes(heartbeat.tile_bytes, last_outcome_.sent_bytes,
+  // Until it has stepped its tiles, what was sent to them is the best guess at what they send.
+  const u64 sent_bytes = last_outcome_.tile_bytes > 0 ? last_outcome_.sent_bytes : waiting_message_bytes_;
+  heartbeat.message_load_bytes = MemoryBudget::message_load_bytes(heartbeat.tile_bytes, sent_bytes,
                                                                   waiting_message_bytes_, budget_.message_share());
   heartbeat.missed_update |= short_of_lookahead();
   if (const auto* loading = std::get_if<Loading>(&phase_)) {

@@ -19,6 +19,9 @@ namespace {
 using Outcome = CommandReply::Outcome;
 
 constexpr u64 kCapacityPerSmallInput = 16;
+constexpr u64 kSampledRoomPerSmallInput = 8;
+/// A few tiles with their messages.
+constexpr u64 kTinyInputBytes = 512 * KiB;
 /// No input ever leaves the log, so a feed of gridded weather would otherwise shut out all else.
 constexpr u64 kLogBytesKeptFromForecasts = 3 * MiB;
 constexpr u64 kSmallForecastBytes = 4 * KiB;
@@ -358,10 +361,12 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
     if (heartbeat.generation == schedule.generation()) message_bytes += with_margin(heartbeat.message_load_bytes);
   }
   u64 growth_bytes = 0;
+  u64 reserved_bytes = 0;
   u64 maybe_twice_bytes = 0;
   for (const Reservation& reserved : context.metadata().reservations) {
     if (reserved.tick <= held_tick) continue;
     taken_bytes += reserved.bytes;
+    reserved_bytes += reserved.bytes;
     if (reserved.tick <= stepped_tick) maybe_twice_bytes += reserved.bytes;
     growth_bytes += reserved.growth_bytes;
   }
@@ -371,8 +376,12 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
   // Heartbeats are of different ticks, above all in a replay, so tiles may count as both held and reserved. A refusal
   // is final, so if that may be what takes most of the room, later heartbeats have to decide.
   if (maybe_twice_bytes > free_beside(taken_bytes)) return std::nullopt;
-  // The messages' load is a generous estimate, so it shuts out no input that is small beside the cluster.
-  const u64 small_bytes = std::min(free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput);
+  // The messages' load is a generous estimate, so it shuts out no tiny input, nor one that is small beside the room
+  // that the sealer finds. That room is not known until the workers have stepped, and have seen how much they send.
+  const bool has_stepped = schedule.recorded() >= schedule.generation_first_tick();
+  const u64 sampled_room = has_stepped ? free_beside(partition::total_of(known_load).bytes + reserved_bytes) : 0;
+  const u64 small_bytes = std::min({free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput,
+                                    std::max(sampled_room / kSampledRoomPerSmallInput, kTinyInputBytes)});
   room.free_bytes = std::max(free_beside(taken_bytes + message_bytes), small_bytes);
   room.held = std::make_shared<const partition::LoadMap>(known_load);
   return room;
