@@ -6,7 +6,8 @@ from contextlib import suppress
 from cluster import TIMEOUT_S, assert_complete, eventually, tickgrid
 from harness import golden
 from harness.local import frozen, send_signal
-from snapshots import index_of
+from hotspot import steady_fire
+from snapshots import ENDLESS, index_of, new_fire, succeed, write_inputs
 from test_remembered_ticks import MARK
 from test_replicas import await_protection, pid_of
 from test_threads import FAULTY, faulty_scenario
@@ -28,7 +29,11 @@ def tick_of(snapshot):
 def spoil_the_survivor(cluster, scenario, folder):
     """Worker 0 must be frozen. Returns the first wrong tick, once 15 more are published."""
     cluster.await_status("the drop", lambda status: status["unprotected_shards"])
-    flip = folder / str(pid_of(cluster, 1))
+    return spoil(cluster, 1, scenario, folder)
+
+
+def spoil(cluster, worker, scenario, folder):
+    flip = folder / str(pid_of(cluster, worker))
     flip.touch()
     eventually("the bit to flip", lambda: not flip.exists())
     last = cluster.await_tick(cluster.await_tick(0)["tick"] + 15)["tick"]
@@ -48,7 +53,7 @@ def raise_late_alarm(cluster, run, wrong):
 
 def assert_resumes_rightly(up, scenario, beyond, first=0, **options):
     last = beyond + 200
-    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **options, **OPTIONS)
+    resumed = up(scenario, 2, tick_ms=0, ticks=last + 1, stay=True, **OPTIONS | options)
     status = resumed.await_state("finished")
     assert_complete(
         resumed.stream(last, first), golden.reference(scenario, "--ticks", last + 1, program=FAULTY)[first:]
@@ -112,3 +117,27 @@ def test_a_branch_that_has_no_sound_checkpoint_left_computes_its_past_again(up, 
         saved = save(cluster)
         raise_late_alarm(cluster, run, wrong)
     assert_resumes_rightly(up, scenario, saved, first=30, **origin)
+
+
+def test_a_wrong_record_does_not_strand_a_run_with_one_replica(up, tmp_path):
+    scenario = faulty_scenario(tmp_path, ticks=100_000)
+    cluster = up(scenario, 1, environment={"FLIP_FOLDER": str(tmp_path)}, **OPTIONS | {"replicas": 1})
+    cluster.await_tick(2)
+    save(cluster)
+    wrong = spoil(cluster, 0, scenario, tmp_path)
+    send_signal([pid_of(cluster, 0)], signal.SIGKILL)
+    assert cluster.up.wait(TIMEOUT_S) == 1 and f"tick {wrong} " in cluster.complaints()
+    withdrawal = assert_resumes_rightly(up, scenario, wrong, replicas=1)["builds"][-1]
+    assert (withdrawal["basis"], withdrawal["first_tick"]) == ("recomputed", wrong)
+
+
+def test_an_amendment_vouches_for_no_tick_that_an_alarm_has_withdrawn(up, tmp_path):
+    scenario = steady_fire(ENDLESS, radius=20).write(tmp_path)
+    cluster = up(scenario, 1, tick_ms=20, checkpoint_every=0)
+    run = int(cluster.await_tick(2)["run"], 16)
+    wrong = save(cluster) + 5
+    cluster.await_tick(wrong + 20)
+    raise_late_alarm(cluster, run, wrong)
+    later = write_inputs(tmp_path / "later.jsonl", [{"tick": wrong + 10, "input": new_fire(0)}])
+    succeed("amend", "--dir", cluster.run_dir, "--add", later)
+    assert up(scenario, 1, tick_ms=20).await_tick(wrong)["supersedes"][0]["first_changed_tick"] == wrong

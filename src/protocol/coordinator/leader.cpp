@@ -15,12 +15,12 @@ constexpr Duration kLongRest = 5s;
 
 }  // namespace
 
-Leader::Leader(LeaderContext context, Instant now)
+Leader::Leader(LeaderContext context, ModelFollower& follower, Instant now)
     : context_(std::move(context)),
       publisher_(context_, now),
       loss_guard_(context_, now),
       placement_(context_, context_.copy_counts, loss_guard_),
-      model_(context_),
+      model_(context_, follower),
       inputs_(context_, loss_guard_, model_),
       replica_monitor_(context_, context_.quarantine, publisher_, now),
       sealer_(context_, publisher_, model_, protection_, now),
@@ -59,6 +59,7 @@ void Leader::handle(Instant now, Received received) {
                  },
                  [&](PartStored& part) { checkpoints_.add(std::move(part)); },
                  [&](StoreHeartbeat& heartbeat) {
+                   publisher_.hear(now, heartbeat);
                    trust_.cross_check(heartbeat);
                    trust_.weigh_strangers();
                    if (trust_.is_in_doubt() || loss_guard_.keeps_waiting(now, heartbeat)) return;
@@ -137,8 +138,13 @@ void Leader::hear(Instant now, const WorkerHeartbeat& heartbeat) {
                     !checkpoints_.awaits(heartbeat.member.id);
   // The successors of the workers that have crashed may be all that is left to replay the published ticks with.
   const auto is_needed_to_end = [&] {
-    if (!recovery_.cause() || !rollback_limit_.suspects_model()) return false;
-    return is_cluster_leaving() ? !may_cluster_leave() : rollback_limit_.may_lead_departure(now, heartbeat.member);
+    if (is_cluster_leaving()) return !may_cluster_leave();
+    const bool is_successor =
+        context_.begun() && std::ranges::any_of(*context_.schedule().newest().roster, [&](const Member& member) {
+          return member.id == heartbeat.member.id && member.incarnation != heartbeat.member.incarnation;
+        });
+    return (is_successor || (recovery_.cause() && rollback_limit_.suspects_model())) &&
+           rollback_limit_.may_lead_departure(now, heartbeat.member);
   };
   if (heartbeat.leaving && free && !heartbeat.uploading && !is_needed_to_end()) send_leave(true);
 }
@@ -180,7 +186,9 @@ void Leader::watch_health(Instant now, const Published& published) {
 
 void Leader::raise(Alarm alarm) {
   // With one replica, no second result of a saved tick was ever about.
-  if (context_.options.replicas > 1) alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
+  if (context_.options.replicas == 1)
+    alarm.first_in_doubt = std::max(alarm.first_in_doubt, context_.state().saved_tick() + 1);
+  alarm_.first_in_doubt = std::min(alarm_.first_in_doubt, alarm.first_in_doubt);
   if (alarmed()) return;
   context_.effects.error("alarm", alarm.reason);
   alarm_.reason = std::move(alarm.reason);
@@ -253,6 +261,7 @@ Instant Leader::advance(Instant now) {
     // Otherwise a slow etcd would be given one touch after another, each of which ends in a lapse.
     if (!loss_guard_.awaits_answers(now)) {
       serve_requests(now);
+      note_ending(now);
       if (!context_.log.writing()) write(now);
       broadcaster_.update_gateways(now, status(now));
     }
@@ -291,6 +300,7 @@ void Leader::write(Instant now) {
     Entry entry;
     std::optional<RunImage> new_base = archiver_.propose(entry);
     draft(now, entry);
+    leave_out_unreadable(entry);
     if (!entry.metadata.empty() || !entry.schedule.empty()) {
       next_draft_ = now + sealer_.draft_every();
       return log.append(std::move(entry), std::move(new_base));
@@ -326,7 +336,7 @@ bool Leader::may_compute(const Phase& phase) {
 void Leader::draft(Instant now, Entry& entry) {
   publisher_.record(entry, std::min(rebuilds_.last_tick_to_record(), alarm_.first_in_doubt - 1));
   withdraw_doubted_ticks(entry);
-  note_departure();
+  note_departure(entry);
   save_if_all_workers_leave();
   try {
     if (!alarmed()) checkpoints_.save(now, entry);
@@ -369,6 +379,13 @@ void Leader::draft(Instant now, Entry& entry) {
   if (alarm_ != logged_alarm()) entry.metadata.emplace_back(alarm_);
 }
 
+void Leader::leave_out_unreadable(Entry& entry) const {
+  if (!context_.awaits_upgrade() || has_any<Build>(entry)) return;
+  std::erase_if(entry.metadata, [&](const MetadataChange& change) {
+    return storage_version_of(Entry{.metadata = {change}}) > readable_version_;
+  });
+}
+
 void Leader::close_generation() {
   publisher_.close();
   started_cold_ = recovery_.is_cold_start();
@@ -386,6 +403,8 @@ void Leader::draft_ticks(Instant now, Entry& entry) {
     entry.schedule.emplace_back(Seal{schedule.horizon(), publisher_.recorded()});
     return rebuilds_.propose(entry);
   }
+  if (const bool follows = context_.options.first_due.has_value(); follows != context_.metadata().follows_clock.holds)
+    entry.metadata.emplace_back(FollowsClock{follows});
   Seal seal{schedule.horizon(), publisher_.recorded()};
   const Tick limit = furthest_horizon();
   if (is_sound) {

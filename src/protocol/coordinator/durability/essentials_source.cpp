@@ -3,6 +3,7 @@
 #include "base/hash.hpp"
 #include "protocol/codec.hpp"
 #include "protocol/excerpt.hpp"
+#include "protocol/input_in_parts.hpp"
 
 namespace tickgrid::protocol {
 namespace {
@@ -45,9 +46,12 @@ void EssentialsSource::follow_log() {
     newest_.lineage = extend(0, encode(*lineage_));
   }
   const std::tuple version(metadata.archives.size() + metadata.builds.size() + (metadata.origin ? 1 : 0),
-                           metadata.kept.size(), metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order);
-  if (std::exchange(history_version_, version) != version)
-    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept}));
+                           metadata.kept.size(), metadata.kept.empty() ? LogIndex{} : metadata.kept.back().order,
+                           metadata.follows_clock.holds);
+  if (std::exchange(history_version_, version) != version) {
+    newest_.history = extend(0, encode(History{metadata.archives, metadata.builds, metadata.origin, metadata.kept,
+                                               metadata.follows_clock.holds}));
+  }
   follow_manifests();
   // The run's own build could not read a witness that has the rest.
   if (context_.awaits_upgrade()) return;
@@ -90,12 +94,14 @@ void EssentialsSource::follow_records() {
   newest_.records = extend(newest_.records, text);
 }
 
-/// All the planned inputs come first, whether or not they are scheduled yet, so the chain only ever grows.
+/// All the planned inputs come first, whether or not they are scheduled yet, so that the chain can grow at its end.
 void EssentialsSource::follow_inputs() {
   const std::span<const Input> scheduled = context_.schedule().inputs();
   // The run's own build could not read the hashes, so the chain is made anew once that has been replaced.
   if (std::exchange(omits_hashes_, context_.awaits_upgrade()) != context_.awaits_upgrade())
     newest_.inputs = inputs_ = 0;
+  // Otherwise the next leader's chain would differ from there on, and the stores would have to fetch all that.
+  if (cancels_any(scheduled.subspan(inputs_))) newest_.inputs = inputs_ = 0;
   std::vector<Input> added;
   if (newest_.inputs == 0) {
     std::ranges::copy_if(scheduled, std::back_inserter(added), is_planned);
