@@ -32,7 +32,7 @@ With 0.4 s to find the losses, that is about 1.9 s, of which the reserve hides 0
 | A log keeps three ticks ahead of the replay, and beyond those at most 8 MiB. One member tells it how far the replay is. | The loading has the links. A member also needs no room for the whole log. |
 | A member fetches from all the lost shards in turn. | All had begun with the same shard, so only its stores were sending. |
 | The logs and the exchange have the tight form, as frames do, and all threads cut a log. | about two fifths of those bytes |
-| Uploads wait for up to 1.5 s, once in 10 s. | a quarter of each link |
+| Uploads wait for up to 4 s, or 1.5 s if their tick is saved, and not again within 10 s. | a quarter of each link |
 | The crew starts from the checkpoint under way, if the replayed shards have stored their parts. | A save waits for its slowest part, and the usual one is stored long before. This spares one whole interval's ticks. |
 | The crew has sqrt(cost / 0.25 ms) members, from 16 to 64. That is about 30 for one shard of this run, and all for five. | the replay, and the ticks after it |
 | Windows follow the share of its time that a member is not preempted. | the slowest member |
@@ -51,7 +51,23 @@ Five losses still took 5.9 and 7.0 s, on a noisier set. All five were found with
 
 One shard loads in 0.44 to 0.54 s, at the rate of its stores' links. Just after a save only one store has it, since the other copy was on the lost machine.
 
-None of these changes was timed by itself on real machines. `rebuild_speed_test.cpp` shows that the crew, the pace of the logs, the search and the start do what they should.
+## The second race missed the aim too
+
+It had a bad set of machines, whose warm-up ticks took twice as long as the first's. Each figure is one run.
+
+| ms | the crew | loading | a replayed tick | the sealed ticks | the gap |
+| --- | --- | --- | --- | --- | --- |
+| five lost, before any change | 16 | 3,177 | 34 | over 1,000 | 6,834 |
+| five lost, 95 ticks of 2.5 GB | 39 | **1,077** | **47** | 1,181 | **6,004** |
+| one lost, 20 ticks | 29 | 938 | 14 | 201 | 953 |
+| one lost, 18 ticks | 23 | 546 | 9 | 220 | 388 |
+
+**The loading is mended, and the larger crew replayed no faster.** Its members used 1.3 cores of 8. Two causes are likely, and we have not told them apart.
+
+- Every tick waits for the worst of 39 machines, and hosts took up to 3 cores from several.
+- The uploads then waited only 1.5 s, and a checkpoint that had lost its writers had just begun. All through the replay most machines sent and received 100 to 200 MB/s, with busy disks, where one that had no upload carried 20 to 40. They now wait 4 s, which has not been raced.
+
+So the limit above, which takes 5 to 8 ms for the lockstep, was not reached. No change was timed by itself on real machines. `rebuild_speed_test.cpp` shows that the crew, the pace of the logs, the search and the start do what they should.
 
 ## Not done
 

@@ -31,24 +31,24 @@ def save(cluster):
     cluster.gateway.request_with_retries("POST", "/v1/save", "")
 
 
-def test_a_loss_costs_no_rollback_however_long_the_interval_between_saves(start, tmp_path):
+def test_a_loss_costs_no_rollback_however_long_the_interval_between_saves(up, tmp_path):
     scenario = disc(tmp_path, 350, ember_rate=24_000, ember_reach=300)
-    cluster = start(scenario, 2, recovery="rebuild", balance="off", worker_memory="64MiB", checkpoint_every=3600)
+    cluster = up(scenario, 2, recovery="rebuild", balance="off", worker_memory="64MiB", checkpoint_every=3600)
     cluster.await_tick(5)
     save(cluster)
     cluster.await_tick(cluster.await_tick(0)["tick"] + 100)
     assert not rolls_back(cluster, 1)
 
 
-def test_a_rebuild_waits_for_a_tick_that_is_not_yet_due(start, tmp_path):
-    cluster = start(disc(tmp_path, 1620), 8, recovery="rebuild", worker_memory="64MiB", tick_ms=5000, lead=5)
+def test_a_rebuild_waits_for_a_tick_that_is_not_yet_due(up, tmp_path):
+    cluster = up(disc(tmp_path, 1620), 8, recovery="rebuild", worker_memory="64MiB", tick_ms=5000, lead=5)
     saved = cluster.await_tick(0, "saved_tick")
     cluster.await_tick(saved["tick"] + 1)
     assert not rolls_back(cluster, 3)
 
 
-def test_workers_that_have_just_joined_rebuild_a_shard(start, tmp_path):
-    cluster = start(disc(tmp_path, 200), 1, recovery="rebuild", checkpoint_every=3600, use_all_workers=True)
+def test_workers_that_have_just_joined_rebuild_a_shard(up, tmp_path):
+    cluster = up(disc(tmp_path, 200), 1, recovery="rebuild", checkpoint_every=3600, use_all_workers=True)
     cluster.await_tick(5)
     save(cluster)
     cluster.scale(2)

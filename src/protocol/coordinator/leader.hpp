@@ -194,7 +194,8 @@ class Leader {
   Protection protection_{context_, context_.quarantine.paths()};
   Sealer sealer_;
   TableCutter cutter_{context_.effects};
-  Rebuilds rebuilds_{context_, context_.quarantine, publisher_, sealer_, checkpoints_};
+  Rebuilds rebuilds_{context_, context_.quarantine, publisher_, sealer_,
+                     [this] { return checkpoints_.stored_parts(); }};
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "protocol/coordinator/durability/copysets.hpp"
 #include "protocol/coordinator/recovery/crew.hpp"
 #include "protocol/coordinator/recovery/crew_windows.hpp"
 #include "protocol/coordinator/recovery/pairing.hpp"
@@ -91,10 +90,11 @@ void start_from_stored_parts(const LeaderContext& context, const std::map<Worker
   for (const WorkerHeartbeat* source : take_muster(context, order).sources) {
     if (!is_newcomer(*source, order)) needed.erase(source->member.id);
   }
+  const auto has_restarted = [&](SyncedCopy copy) { return context.detector.is_replaced(copy.store, copy.process); };
   std::vector<CheckpointChunk> chunks;
   for (const WorkerId writer : needed) {
     const auto part = parts.find(writer);
-    if (part == parts.end() || is_any_void(context, part->second.synced)) return;
+    if (part == parts.end() || std::ranges::any_of(part->second.synced, has_restarted)) return;
     for (const CheckpointChunk& chunk : part->second.chunks) {
       if (!is_within_reach(context, order.lost, chunk.ref)) return;
       chunks.push_back(chunk);

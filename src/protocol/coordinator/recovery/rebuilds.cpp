@@ -184,10 +184,9 @@ bool Rebuilds::may_model_be_crashing() const {
 
 std::optional<RebuildPlan> Rebuilds::plan_for(const Roster& lost, RebuildObstacle& obstacle) const {
   if (lost.empty()) return std::nullopt;
-  return plan_rebuild(
-      context_, lost,
-      {publisher_.reports().agreed(), sealer_.known_load(), past_tables_, checkpoints_.stored_parts(), setbacks_},
-      obstacle);
+  return plan_rebuild(context_, lost,
+                      {publisher_.reports().agreed(), sealer_.known_load(), past_tables_, stored_parts_(), setbacks_},
+                      obstacle);
 }
 
 std::optional<RebuildPlan> Rebuilds::choose_plan(const Losses& losses) {

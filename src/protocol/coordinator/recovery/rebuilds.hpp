@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/coordinator/durability/checkpoints.hpp"
 #include "protocol/coordinator/health/suspicion.hpp"
 #include "protocol/coordinator/recovery/patience.hpp"
 #include "protocol/coordinator/recovery/rebuild_plan.hpp"
@@ -16,13 +15,16 @@ namespace tickgrid::protocol {
 /// again. See journal/the-crew-keeps-it.md.
 class Rebuilds {
  public:
+  /// See RebuildGrounds::stored_parts.
+  using StoredParts = std::function<const std::map<WorkerId, PartStored>*()>;
+
   Rebuilds(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, const Sealer& sealer,
-           const Checkpoints& checkpoints)
+           StoredParts stored_parts)
       : context_(context),
         quarantine_(quarantine),
         publisher_(publisher),
         sealer_(sealer),
-        checkpoints_(checkpoints),
+        stored_parts_(std::move(stored_parts)),
         suspicion_(context, publisher) {}
 
   /// Begins, repeats or gives up a rebuild. The run cannot go on with the `blockers`, any more than with the dead.
@@ -152,7 +154,7 @@ class Rebuilds {
   Quarantine& quarantine_;
   const Publisher& publisher_;
   const Sealer& sealer_;
-  const Checkpoints& checkpoints_;
+  StoredParts stored_parts_;
   Suspicion suspicion_;
   Patience patience_;
   PastTables past_tables_;

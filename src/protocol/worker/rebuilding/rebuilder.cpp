@@ -14,8 +14,10 @@ constexpr Duration kBusyPollFor = 2ms;
 constexpr Duration kTimeOwedToUploads = kUsualPeriod;
 /// A stale link breaks within a round trip, and a cut one takes longer than this.
 constexpr Duration kStaleLinksBreakWithin = 500ms;
-/// Stores give up on an upload that pauses for long, and attempts that follow each other must not starve it.
-constexpr Duration kUploadsWaitFor = kLeaveCopyToRepairAfter * 3 / 4;
+/// The stores soon fetch a saved tick's missing copies themselves. Other uploads may wait until they would seem stuck.
+/// Attempts that follow each other must not starve either.
+constexpr Duration kLastCopiesWaitFor = kLeaveCopyToRepairAfter * 3 / 4;
+constexpr Duration kUploadsWaitFor = kStoresUnreachableAfter * 4 / 5;
 constexpr Duration kUploadsWaitAgainAfter = 10s;
 constexpr u64 kMostFirstPartsBytes = 16 * MiB;
 
@@ -98,7 +100,10 @@ void Rebuilder::obey(Instant now, const Address& leader, const RebuildOrder& ord
     ++attempt->progress.steps;
   if (!attempt->order) {
     attempt->order = std::make_shared<const RebuildOrder>(order);
-    if (now > uploads_wait_until_ + kUploadsWaitAgainAfter) uploads_wait_until_ = now + kUploadsWaitFor;
+    const std::optional<CheckpointOrder>& checkpoint = context_.schedule.checkpoint();
+    const bool is_saved = !checkpoint || checkpoint->tick <= context_.saved_tick;
+    if (now > uploads_wait_until_ + kUploadsWaitAgainAfter)
+      uploads_wait_until_ = now + (is_saved ? kLastCopiesWaitFor : kUploadsWaitFor);
   }
   if (order.rest_tick && !attempt->verified_order) attempt->verified_order = std::make_shared<RebuildOrder>(order);
 }
