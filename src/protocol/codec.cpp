@@ -47,6 +47,8 @@ constexpr std::size_t kPlainSize<FollowsClock> = 0;
 template <>
 constexpr std::size_t kPlainSize<History> = 4;
 template <>
+constexpr std::size_t kPlainSize<Parting> = 0;
+template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
 constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
@@ -88,6 +90,8 @@ template <>
 constexpr u32 kLaterVersion<FollowsClock> = 15;
 template <>
 constexpr u32 kLaterVersion<History> = 15;
+template <>
+constexpr u32 kLaterVersion<Parting> = 15;
 template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>
