@@ -38,3 +38,5 @@ A single worker's eviction is now in the log, as a machine's is, so that a new l
 
 It was not enough for terms of 3 s. A leader evicts a writer only once it has seen the stores take its own probe, and in that scenario one leader of 25 got so far, just as it was deposed.
 The probe's evidence would have to outlast a term too.
+
+A tester of that change found that a worker which restarted together with the leader inherited the eviction. One that has heard no leader is now let be.

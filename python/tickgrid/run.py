@@ -58,7 +58,7 @@ def plain(value: Any, has_zone: Callable[[], bool] = lambda: True) -> Any:
         return value.isoformat()
     if not hasattr(value, "tolist"):
         raise TypeError(f"an input cannot hold a {type(value).__name__}")
-    return value.tolist()
+    return list(value) if isinstance(value, np.ndarray) and value.dtype.kind == "M" else value.tolist()
 
 
 class Run:

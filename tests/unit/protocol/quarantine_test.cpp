@@ -263,7 +263,7 @@ TEST_F(QuarantineTest, ANewLeaderFindsTheSlowMachinesInTheLog) {
 TEST_F(QuarantineTest, ANewLeaderKeepsOutAWorkerThatCannotReachTheStoresAndNotItsMachine) {
   const Member cut_off = worker_on(0);
   const Member beside{.id = WorkerId{1}, .machine = cut_off.machine};
-  detector.hear(WorkerHeartbeat{.member = cut_off});
+  detector.hear(WorkerHeartbeat{.member = cut_off, .term = Term{1}});
   quarantine.add_unable_to_save(now, cut_off);
   Entry entry{.index = LogIndex{1}};
   RunState state;
@@ -276,6 +276,12 @@ TEST_F(QuarantineTest, ANewLeaderKeepsOutAWorkerThatCannotReachTheStoresAndNotIt
   EXPECT_FALSE(next.may_take_tiles(cut_off));
   EXPECT_TRUE(next.may_take_tiles(beside));
   EXPECT_FALSE(next.avoids_stores_of(cut_off.machine));
+
+  FailureDetector after_restart;
+  after_restart.hear(WorkerHeartbeat{.member = cut_off});
+  Quarantine later(effects);
+  later.adopt(now, state.metadata().slow_machines, after_restart);
+  EXPECT_TRUE(later.may_take_tiles(cut_off));
 }
 
 }  // namespace

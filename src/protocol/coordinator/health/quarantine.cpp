@@ -28,11 +28,13 @@ bool is_cut_path(SlowCause cause) {
 
 void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines, const FailureDetector& detector) {
   for (const SlowMachine& slow : machines) {
-    if (slow.worker && !detector.workers().contains(*slow.worker)) continue;
+    // A process that has heard no leader is not the one that was evicted.
+    const auto heard = slow.worker ? detector.workers().find(*slow.worker) : detector.workers().end();
+    if (slow.worker && (heard == detector.workers().end() || heard->second.heartbeat.term == Term{})) continue;
     Sanction& sanction = impose(now, {slow.machine, slow.worker}, slow.cause);
     sanction.share = slow.share;
     if (!slow.worker) continue;
-    sanction.incarnation = detector.workers().at(*slow.worker).heartbeat.member.incarnation;
+    sanction.incarnation = heard->second.heartbeat.member.incarnation;
     sanction.must_pass_probe = slow.share == 0 && is_cut_path(slow.cause);
   }
 }
