@@ -130,6 +130,12 @@ class Files:
             file["ends"][...] = ends if axes[0] == "time" else ends.T[::-1]
         return weather
 
+    def with_bare_lead(self, labels={}):
+        weather = self.netcdf((9, 10, 11), labels)
+        with netCDF4.Dataset(self.folder / "wind.nc", "a") as file:
+            file.createVariable("step", "f8", ())[...] = 2
+        return weather
+
     def geotiff(self, *names, tags={}, **keys):
         speeds = np.reshape([1, 6 / 1.15, 1], (3, 1, 1)) * np.ones((9, 10))
         self.land.write("speed.tif", speeds, plot_m=480, descriptions=names)
@@ -174,6 +180,13 @@ READ = {
     "valid times beside leads": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00Z", forecast_hour="6")),
 }
 REFUSED = {
+    '"1722535211" in band 1': lambda f: f.geotiff(*hourly("17225352{}"), band_s=3600),
+    "beside a time that is ignored": lambda f: f.geotiff(
+        *hourly("2024-08-01T{}:00Z"), tags=dict(DATE="2024-07-31"), ignore_labels=["DATE=2024-07-31"], band_s=3600
+    ),
+    '"forecast_hour" in band 1': lambda f: f.netcdf((9, 10, 11), dict(forecast_hour=2)),
+    '"step" in band 1': Files.with_bare_lead,
+    "so its time may be that of issue": lambda f: f.with_bare_lead(dict(coordinates="step")),
     "does not say over which period": lambda f: f.netcdf(labels=MEAN),
     "its times may be those of issue": lambda f: f.netcdf((9, 10, 11), lead=2),
     "which way its components point": lambda f: f.netcdf(labels=dict(standard_name="unknown"), system=ROTATED),

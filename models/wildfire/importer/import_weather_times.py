@@ -8,7 +8,7 @@ import re
 from contextlib import suppress
 from datetime import datetime, timedelta
 
-from import_coordinates import Coordinate, bounds_of, coordinates_of
+from import_coordinates import Coordinate, bounds_of, coordinates_of, variable_of
 from import_grib import period_s_of
 from import_labels import GRIB_TEMPLATES, PERIOD, TAGS_OF_TIMES, TIME_IN_NAME, TIME_IN_WORDS, WHOLE_TIME
 from import_layers import Layer
@@ -35,6 +35,8 @@ REAL_CALENDARS = ["", "standard", "gregorian", "proleptic_gregorian"]
 CALENDARS_OF_365_DAYS = ["noleap", "365_day"]
 OF_ISSUE = re.compile(r"ref(erence)?[ _]?time|(?<![a-z])(init|issue|run[ _]?time)")
 OF_END = re.compile(r"(?<![a-z])(end|until|expir)")
+SECONDS_SINCE_1970 = r"(?<![\d.])1\d{9}(\d{3})?(?!\d)"  # or milliseconds
+NAMES_OF_LEADS = ["lead", "lead_time", "leadtime", "step", "forecast_hour", "forecast_period"]
 # cfgrib's and THREDDS's.
 LABELS_OF_MEANS = ["GRIB_stepType", "Grib_Statistical_Interval_Type", "Grib2_Statistical_Process_Type"]
 
@@ -86,9 +88,15 @@ def texts_with_times(layer: Layer) -> list[str]:
     """Its name, and the tags of the band or of its file that are named as a time is."""
     tags = layer.source.GetMetadata() | layer.metadata
     texts = [layer.source.GetRasterBand(layer.band).GetDescription(), tags.get("long_name", "")]
-    found = [text for text in texts if re.search(TIME_IN_WORDS, text.lower())]
+    found = [text for text in texts if re.search(f"{TIME_IN_WORDS}|{SECONDS_SINCE_1970}", text.lower())]
     is_tag = re.compile(TAGS_OF_TIMES).fullmatch
     return found + [f"{key}={text}" for key, text in tags.items() if is_tag(key.lower()) and re.search("[1-9]", text)]
+
+
+def place_of(text: str) -> str:
+    """The tag that one of texts_with_times() is, or "" for a name. To ignore one band's is to ignore all bands'."""
+    key = text.partition("=")[0]
+    return key if re.fullmatch(TAGS_OF_TIMES, key.lower()) else ""
 
 
 def time_in(text: str) -> datetime | None:
@@ -133,7 +141,7 @@ def check_times(bands: list[Layer], options: Options) -> None:
             layer.refuse(f'has "{label:.80}" in band {layer.band}, {cause}, set ignore_labels = {listed} {mend}')
 
     written = [texts_with_times(layer) for layer in bands]
-    is_vouched_for = any(text in ignored for texts in written for text in texts)
+    vouched_for = {place_of(text) for texts in written for text in texts if text in ignored}
     has_periods = are_periods({text for texts in written for text in texts})
     for layer, texts in zip(bands, written):
         dates = [one for one in coordinates_of(layer) if is_a_date(one)]
@@ -141,7 +149,19 @@ def check_times(bands: list[Layer], options: Options) -> None:
             label = next(layer.metadata[key] for key in ["cell_methods", *LABELS_OF_MEANS] if layer.metadata.get(key))
             cause = "but does not say over which period; give its times bounds. Or, if each is its period's beginning"
             refuse(layer, label, cause, "in the weather's table")
-        if dates or "GRIB_VALID_TIME" in layer.metadata or is_vouched_for:
+        for label in unread_leads(layer) if may_be_of_issue(layer) else []:
+            refuse(
+                layer,
+                label,
+                "so its time may be that of issue; add the valid time. Or, if it is that",
+                "in the weather's table",
+            )
+        if dates or "GRIB_VALID_TIME" in layer.metadata:
+            continue
+        if vouched_for:
+            for text in (text for text in texts if time_in(text) and place_of(text) not in vouched_for):
+                cause = "beside a time that is ignored; remove that from the file. Or, to time the bands yourself"
+                refuse(layer, text, cause, "in the weather's table")
             continue
         for text in (text for text in texts if has_periods and re.search(PERIOD, text.lower())):
             cause = "which may be a period; write its beginning as in 2024-08-01T14:00Z. Or, to time the bands yourself"
@@ -154,7 +174,7 @@ def check_times(bands: list[Layer], options: Options) -> None:
             refuse(layer, text, cause, "in the weather's table")
     with suppress(ValueError, OverflowError):  # dates_of() refuses those.
         check_leads(bands)
-    if not is_vouched_for and not any(dates_of(bands)):
+    if not vouched_for and not any(dates_of(bands)):
         check_name(bands[0], options)
 
 
@@ -175,14 +195,33 @@ def check_name(layer: Layer, options: Options) -> None:
     )
 
 
+def may_be_of_issue(layer: Layer) -> bool:
+    """Whether it has a date that says neither that it is when the band was issued, nor when it holds."""
+    dates = [one for one in coordinates_of(layer) if is_a_date(one)]
+    is_named = any(is_of_issue(one) or "valid" in f"{one.name} {one.labels['long_name']}".lower() for one in dates)
+    return bool(dates) and not is_named and "GRIB_VALID_TIME" not in layer.metadata
+
+
+def unread_leads(layer: Layer) -> list[str]:
+    """The names of its attributes and variables that seem to be leads, but are no coordinates with a unit of time."""
+    source = layer.source
+    tags = (source.GetMetadata() | layer.metadata).items()
+    names = {key.lower().removeprefix("nc_global#") for key, text in tags if re.search("[1-9]", text)}
+    names -= {"step"}  # As an attribute, it may be the grid's.
+    if source.GetDriver().ShortName == "netCDF":
+        path = source.GetFileList()[0]
+        names |= {name for name in NAMES_OF_LEADS if any(variable_of(path, name, 1, source.RasterCount)[2])}
+    names -= {one.name for one in coordinates_of(layer) if is_a_date(one)}
+    return [] if leads_s(layer) else [name for name in NAMES_OF_LEADS if name in names]
+
+
 def check_leads(bands: list[Layer]) -> None:
     """Beside a lead, a plain `time` may be that of issue. It is not if all the bands then have one such time."""
     issues = set()
     for layer in bands:
-        dates = [one for one in coordinates_of(layer) if is_a_date(one)]
-        is_named = any(is_of_issue(one) or "valid" in f"{one.name} {one.labels['long_name']}".lower() for one in dates)
-        if dates and not is_named and "GRIB_VALID_TIME" not in layer.metadata:
-            issues |= {(lead_s, date_of(dates[0], layer) - timedelta(seconds=lead_s)) for lead_s in leads_s(layer)}
+        if may_be_of_issue(layer):
+            date = next(one for one in coordinates_of(layer) if is_a_date(one))
+            issues |= {(lead_s, date_of(date, layer) - timedelta(seconds=lead_s)) for lead_s in leads_s(layer)}
     leads = {lead_s for lead_s, _ in issues}
     if leads - {0} and (len(leads) == 1 or len({issue for _, issue in issues}) > 1):
         bands[0].refuse(
