@@ -53,7 +53,7 @@ std::vector<ReplayPart> cut_by_window(const RebuildOrder& order, const grid::Bat
         Buffer plain;
         for (; share != shares[member].end() && share->group == group; ++share)
           format.append(*share->batch, share->tiles, plain);
-        if (plain.size() == 0) continue;
+        if (plain.empty()) continue;
         const bool are_tiles = batches.front().contents == grid::Contents::tile;
         builders[member].add(sent.tick, group, shrink(format, plain.share(), are_tiles));
       }
