@@ -7,8 +7,10 @@
 
 **Cause.** A snapshot needs the records of every tick from 0, and a gateway answers 503 for ever for those of a lost archive.
 
-**Fix.** `/v1/snapshot/records` goes on after an archive of which every store that the run still lists has said that it has no sound copy. The gateway logs `archive_lost`. The snapshot has all that the run has,
-and counts as complete, as a branch's does without the records from before its origin. A stream of those ticks still gets 503. A store that is only away is still waited for.
+**Fix.** `/v1/snapshot/records` goes on after an archive of which every store has said that it has no sound copy. The gateway logs `archive_lost`. The snapshot has all that the run has,
+and counts as complete, as a branch's does without the records from before its origin. A stream of those ticks still gets 503. A store that is only away is still waited for, until it is back or forgotten.
+
+The first fix passed over retired stores too. A model that tested it cut three sound ones off for 30 s, and got a snapshot without their records. `ArchiveReader.WaitsForAStoreThatIsOnlyAway` shows that.
 
 The log does not give the archive up, since a disk that has it may yet come back.
 

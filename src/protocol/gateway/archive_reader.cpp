@@ -52,12 +52,8 @@ bool ArchiveReader::answer(const Waiter& waiter, const RunMetadata& metadata, An
   if (!ref) return false;
   const auto archive = std::ranges::find(opened_, ref->chunk.name, &Opened::name);
   if (archive == opened_.end()) {
-    // It goes on naming the stores that the run does without.
-    ChunkRef chunk = ref->chunk;
-    std::erase_if(chunk.stores,
-                  [&](StoreId store) { return std::ranges::count(metadata.stores, store, &StoreLocation::id) == 0; });
-    fetcher_.want(chunk, metadata.stores);
-    if (!waiter.skips_lost || std::ranges::count(fetcher_.lost(), chunk.name) == 0) return false;
+    fetcher_.want(ref->chunk, metadata.stores);
+    if (!waiter.skips_lost || std::ranges::count(fetcher_.lost(), ref->chunk.name) == 0) return false;
     skipping_.emplace_back(waiter.request, last_standing_tick(metadata.builds, *ref) + 1);
     return true;
   }
