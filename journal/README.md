@@ -150,6 +150,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
 - [The audit of the finished source](audit-of-the-finished-source.md)
 - [Fresh seeds and old defects on the finished source](seeds-and-defects-on-the-finished-source.md)
+- [What held in the trials of 19c7d0e9](trials-of-the-second-fixes.md)
 
 ### Clients and documents
 
