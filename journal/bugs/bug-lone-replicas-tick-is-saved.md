@@ -22,6 +22,9 @@ or would need over 2.5 s, or over 1 s while the ticks rest on the save. It is al
 To wait would stop the saving of a full cluster for good: [the guarantees conflict there](bug-resumed-from-a-doubted-tick.md#whether-the-guarantees-conflict).
 The manifest then has `is_unchecked`, and so has every later one, in branches too. `verify` computes such a snapshot again from tick 0. It says `UNKNOWN` if the grid does not fit, or if a forced upgrade has mixed two models.
 
+**A lone replica vouched for itself**, as a model that tested this fix found. With no pair left it was the whole crew, and a bit that flipped in its code spoiled both computations alike.
+Such a check still finds a passing fault, but its manifest is now marked as unchecked. So is that of any crew with a worker that has not been in its pair since the saved tick.
+
 **Cost.** While a shard has one replica, each tick is computed once more, the saved tick is loaded once for each save, and a save may wait up to 5 s. A run that is paired anew rests up to a second longer.
 `verify` of an unchecked snapshot takes as long as `reference`. A manifest with that mark has storage version 15.
 

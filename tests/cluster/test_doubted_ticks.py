@@ -82,6 +82,8 @@ def test_no_wrong_tick_is_saved_once_the_sound_replica_is_dropped(up, tmp_path):
         assert cluster.up.wait(TIMEOUT_S) == 1 and "a second computation differs" in cluster.complaints()
     assert tickgrid("snapshot", "--dir", cluster.run_dir, "--out", tmp_path / "left", executable=FAULTY).returncode == 0
     assert index_of(tmp_path / "left")["tick"] == sound < wrong
+    # Only the lone replica itself has checked that tick, which a lasting fault would have passed.
+    assert "a second computation agrees" in tickgrid("verify", "--from", tmp_path / "left", executable=FAULTY).stdout
     assert_resumes_rightly(up, scenario, wrong)
 
 

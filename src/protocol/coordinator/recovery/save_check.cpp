@@ -28,6 +28,16 @@ double threads_of(std::span<const WorkerHeartbeat* const> workers) {
   return threads;
 }
 
+/// Since the saved tick. Its fault may last, and so spoil both computations alike. A replica never joins a shard that
+/// is running, so one that has been in its pair since then has always had a partner.
+bool may_have_been_alone(const LeaderContext& context, const Member& worker) {
+  const Layout& layout = context.schedule().newest();
+  const Member* member = find_member(*layout.roster, worker.id);
+  const std::optional<Manifest>& saved = context.metadata().saved;
+  return member == nullptr || !layout.replicas_of(member->shard).is_pair() ||
+         member->joined > std::max(saved ? saved->epoch : Epoch{}, Epoch{1});
+}
+
 }  // namespace
 
 std::optional<SaveCheck::Subject> SaveCheck::find_subject() const {
@@ -81,8 +91,8 @@ std::vector<const WorkerHeartbeat*> SaveCheck::find_candidates() const {
   // A lone replica is the one in doubt, and the ticks wait for it. They do not wait for one replica of a pair.
   std::ranges::stable_sort(candidates, {}, [&](const WorkerHeartbeat* one) {
     const Member& worker = *find_member(*layout.roster, one->member.id);
-    return std::tuple(failed_.contains(worker.incarnation), one->leaving, !layout.replicas_of(worker.shard).is_pair(),
-                      worker.side);
+    return std::tuple(failed_.contains(worker.incarnation), one->leaving, may_have_been_alone(context_, worker),
+                      !layout.replicas_of(worker.shard).is_pair(), worker.side);
   });
   return candidates;
 }
@@ -104,6 +114,9 @@ std::vector<const WorkerHeartbeat*> SaveCheck::choose_crew(const RangeLoad& grid
   std::vector<const WorkerHeartbeat*> chosen;
   for (std::size_t size = 1; size <= std::min(candidates.size(), kMostCrew); ++size) {
     const auto crew = std::span(candidates).first(size);
+    if (!chosen.empty() && may_have_been_alone(context_, crew.back()->member) &&
+        !may_have_been_alone(context_, chosen.back()->member))
+      break;
     const double threads = threads_of(crew);
     const auto has_room = [&](const WorkerHeartbeat* one) {
       return kCopiesInCrew * double(grid.bytes) * one->member.threads / threads <=
@@ -209,6 +222,8 @@ std::optional<Alarm> SaveCheck::compare() {
     give_up("the log has forgotten its record");
     return std::nullopt;
   }
+  const auto is_in_doubt = [&](const Helper& helper) { return may_have_been_alone(context_, helper.member); };
+  const bool vouches_for_itself = std::ranges::any_of(attempt_.value().crew | std::views::values, is_in_doubt);
   end_attempt();
   if (*original != fingerprint(sum)) {
     return Alarm{fmt::format("a shard has had one replica, and a second computation differs in tick {}, so any "
@@ -217,8 +232,10 @@ std::optional<Alarm> SaveCheck::compare() {
                              tick, first),
                  first};
   }
-  context_.effects.info("save_checked", fmt::format("tick {}", tick));
-  verdict_ = true;
+  context_.effects.info(
+      "save_checked",
+      fmt::format("tick {}{}", tick, vouches_for_itself ? ", but by a worker that may have been alone" : ""));
+  verdict_ = !vouches_for_itself;
   return std::nullopt;
 }
 
