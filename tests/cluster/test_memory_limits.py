@@ -1,6 +1,7 @@
 """Workers that are as small as can be, and full."""
 
 import signal
+import time
 from contextlib import suppress
 
 from cluster import eventually
@@ -29,33 +30,38 @@ def is_full(status):
     return status["reason_kind"] == "out_of_memory" and status["state"] == "halted" and status["at_rest"]
 
 
-def restart_worker(cluster, number):
-    """Returns once the run has gone back, and has filled its workers again."""
-    before = cluster.gateway.status()["generation"]
-    send_signal([one["pid"] for one in cluster.processes("worker") if one["id"] == number], signal.SIGKILL)
-    cluster.await_status("another generation", lambda status: status["generation"] > before and is_full(status))
+def kill_worker(cluster, number):
+    send_signal(
+        [one["pid"] for one in cluster.processes("worker") if one["id"] == number and one["pid"]], signal.SIGKILL
+    )
 
 
 def test_a_full_run_still_answers_after_a_worker_has_restarted(up, tmp_path):
     def answers():
         return cluster.gateway.request("GET", "/v1/cells?x=1048570&y=1048580&width=1&height=1").status == 200
 
-    cluster = up(growing_disc(tmp_path, (0, 1000), (550, 2100)), 3, worker_memory="56MiB", recovery=None)
-    cluster.await_status("a halt for memory", is_full)
+    cluster = up(growing_disc(tmp_path, (0, 1000), (550, 2100)), 3, worker_memory="56MiB", recovery="rebuild")
+    full = cluster.await_status("a halt for memory", is_full)
+    # After 10 s it tries the further ticks that may fit, if there are any.
+    tried_by = time.monotonic() + 12
+    cluster.await_status("those", lambda now: now["tick"] > full["tick"] or time.monotonic() > tried_by)
     for number in 1, 2:
-        restart_worker(cluster, number)
+        rest = cluster.await_status("its rest", lambda now: now["at_rest"] and now["saved_tick"] == now["tick"])
+        kill_worker(cluster, number)
+        cluster.await_status("another generation", lambda now: now["generation"] > rest["generation"] and is_full(now))
         eventually("an answer", answers)
 
 
 def test_small_workers_load_a_tick_within_their_limit(up, tmp_path):
-    cluster = up(growing_disc(tmp_path, (0, 300), (300, 1900)), 4, tick_ms=20, worker_memory="52MiB", recovery=None)
-    cluster.await_status("a halt for memory", is_full)
+    """The kills come at any moment, so that both crews and new generations load."""
+    cluster = up(growing_disc(tmp_path, (0, 300), (200, 1369)), 4, worker_memory="52MiB", recovery="rebuild")
+    cluster.await_status("a halt for memory", lambda status: status["reason_kind"] == "out_of_memory")
     for workers in 5, 6, 7:
         cluster.scale(workers)
-        cluster.await_status("a halt", lambda status: is_full(status) and f"has {workers};" in status["reason"])
-        assert peak_mib(cluster) <= 52
-        restart_worker(cluster, workers - 1)
-        assert peak_mib(cluster) <= 52
+        for _ in range(4):
+            time.sleep(0.5)
+            assert peak_mib(cluster) <= 52
+            kill_worker(cluster, workers - 1)
 
 
 def test_workers_step_a_large_tile_within_their_limit(up, tmp_path):

@@ -12,13 +12,6 @@ bool is_sound(const Drive::Files& files, const std::string& file) {
   return found != files.end() && chunk_file_damage(*parse_chunk_file_name(file), found->second.span()).empty();
 }
 
-/// An archive that the log does not list, though it lists a later one.
-bool is_never_to_be_listed(const RunMetadata& log, const ChunkName& name) {
-  const auto is_it = [&](const ArchiveRef& archive) { return archive.chunk.name == name; };
-  return name.kind == ChunkName::Kind::archive && std::ranges::none_of(log.archives, is_it) && !log.archives.empty() &&
-         log.archives.back().chunk.name.entry > name.entry;
-}
-
 }  // namespace
 
 CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(cluster), log_(log) {
@@ -34,7 +27,7 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
       }
       synced_[file].erase(store);
       if (!log_is_true || is_surplus(store, file)) return;
-      if (is_never_to_be_listed(log_.metadata(), key->name)) return;
+      if (is_never_to_be_listed(key->name)) return;
       const auto is_of = [&](const Manifest* manifest) { return manifest->order == key->name.entry; };
       demand(
           key->name.kind == ChunkName::Kind::checkpoint && std::ranges::none_of(log_.metadata().checkpoints(), is_of),
@@ -43,9 +36,25 @@ CopiesChecker::CopiesChecker(Cluster& cluster, const RunState& log) : cluster_(c
   }
 }
 
+/// An archive that the log does not list, though stores have witnessed the entry that lists a later one.
+bool CopiesChecker::is_never_to_be_listed(const ChunkName& name) const {
+  const std::vector<ArchiveRef>& archives = log_.metadata().archives;
+  const auto is_it = [&](const ArchiveRef& archive) { return archive.chunk.name == name; };
+  const auto replaces_it = [&](const ArchiveRef& archive) {
+    const auto is_witness = [&](const auto& one) { return one.second >= listed_in_.at(archive.chunk.name); };
+    return archive.chunk.name.entry > name.entry &&
+           std::cmp_greater_equal(std::ranges::count_if(witnessed_, is_witness), kQuorum);
+  };
+  return name.kind == ChunkName::Kind::archive && std::ranges::none_of(archives, is_it) &&
+         std::ranges::any_of(archives, replaces_it);
+}
+
 void CopiesChecker::see_entry(const Entry& entry) {
   for (const MetadataChange& change : entry.metadata) {
-    if (const auto* archive = std::get_if<ArchiveRef>(&change)) homes_[archive->chunk.name] = archive->chunk.stores;
+    if (const auto* archive = std::get_if<ArchiveRef>(&change)) {
+      homes_[archive->chunk.name] = archive->chunk.stores;
+      listed_in_[archive->chunk.name] = entry.index;
+    }
     if (std::holds_alternative<Manifest>(change) && log_.metadata().saved) {
       for (const CheckpointChunk& chunk : log_.metadata().saved->chunks) homes_[chunk.ref.name] = chunk.ref.stores;
     }

@@ -32,6 +32,7 @@ class CopiesChecker {
   bool log_is_true = true;
 
  private:
+  bool is_never_to_be_listed(const ChunkName& name) const;
   bool is_surplus(StoreId holder, const std::string& file) const;
   void note_witness(StoreId store);
   std::vector<ChunkRef> relied_on() const;
@@ -44,6 +45,7 @@ class CopiesChecker {
   std::map<StoreId, LogIndex> witnessed_;
   /// The stores that the log has last listed for each chunk.
   std::map<ChunkName, std::vector<StoreId>> homes_;
+  std::map<ChunkName, LogIndex> listed_in_;  ///< by archive
   /// The entries that have given chunks to stores, until the store says that it holds the chunk. Word that its old file
   /// is surplus may be on its way to it, so nothing counts on that file before.
   std::map<StoreId, std::map<ChunkName, LogIndex>> unclaimed_;
