@@ -14,4 +14,6 @@ Relayed frames now share the versions' room, and each gets only what the other l
 
 **Tests.** `test_small_workers_load_a_tick_within_their_limit` in `tests/cluster/test_memory_limits.py`, `FetcherTest.HoldsNoMoreThanItsLimitUnlessThatIsASingleChunk` and `MemoryBudget.RelayedFramesGetOnlyWhatTheVersionsLeave`.
 
+The first showed the bug only now and then. With the fix, the script that first showed it peaks at 38 MiB of 52.
+
 **Cost.** Small workers write up to four times as many chunks, and a crew that is short of room fetches one at a time. A worker whose versions fill their room passes on only 2 MiB of frames at once.

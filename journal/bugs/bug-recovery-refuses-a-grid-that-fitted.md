@@ -13,7 +13,7 @@ After an overflow the capacities are lowered, and no threshold helps. The ticks 
 has restarted, and no longer if it has come back smaller. And a published tick that overflows in a replay, under another table, is tried again up to those limits, since no query is answered without it.
 That showed in two runs of a small growing fire, and has no fixed scenario.
 
-**Tests.** `FullMemory.ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts` searches for the least memory that will do. Also `FullMemory.ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart`, and
+**Tests.** `FullMemory.ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts` searches for the least memory that will do. The simulator's two estimates agree there, so only its last part, with a slightly smaller worker, fails without the fix. Also `FullMemory.ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart`, and
 `test_a_full_run_still_answers_after_a_worker_has_restarted` in `tests/cluster/test_memory_limits.py`.
 
 **Cost.** A run that has halted for memory steps a lookahead of further ticks after a restart, while those limits allow. If they overflow, that is one more rollback.

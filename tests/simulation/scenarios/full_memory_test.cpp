@@ -52,7 +52,15 @@ TEST(FullMemory, ASteadyRunThatOnlyJustFitsGoesOnAfterAWorkerRestarts) {
     restart_a_worker(run);
     EXPECT_TRUE(comes(run, [&] { return run.checker().highest_published() > 70; })) << status_of(run).reason.text;
   }
-  EXPECT_LT(enough_bytes, 4 * MiB);
+  ASSERT_LT(enough_bytes, 4 * MiB);
+
+  // With a little less room than that, the ticks that have been published are still replayed and saved.
+  plan.scarce_memory_bytes = enough_bytes;
+  WatchedRun run(plan);
+  run.run_ticks(35);
+  run.cluster().posts_of(Role::worker).back()->memory_bytes -= enough_bytes / 8;
+  restart_a_worker(run);
+  EXPECT_TRUE(comes(run, [&] { return run.checker().state().saved_tick() >= 34; })) << status_of(run).reason.text;
 }
 
 TEST(FullMemory, ARunThatHasOutgrownItsWorkersAnswersAgainAfterEachRestart) {
