@@ -220,6 +220,7 @@ source's path, inode, size, modification time and status change time. The paths 
 In storage version 15, an entry may have a `Parting`: `[stage, workers]`, or `[]` once the cluster is leaving no more. The stage is 1 when it has begun, and 2 when everybody is let go. An image ends with the last of them.
 
 Beside the automatic snapshots, `records-RUN/records.jsonl` is the start of the next one's file of that name. `records-RUN/tally` has the number of its bytes that are durable, a space, their XXH3 in 16 hexadecimal digits, and a line break.
+`records-RUN/gaps` has a line with the first and the last tick of each stretch that the run could not supply.
 
 `ended` in a cluster's folder has the same line as `ending` in a data folder.
 

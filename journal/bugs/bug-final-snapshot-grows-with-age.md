@@ -9,6 +9,6 @@ The default grace would last for five to eight days of ticks.
 
 **Fix.** The writers [copy the records while the run goes on](../records-ahead-of-the-end.md), and the last snapshot renames that file. A writer also shows that it lives, so the others wait for it whatever it is doing.
 
-**Cost.** One more copy of the records in the folder of snapshots, 250 bytes a tick. Each writer asks a gateway for the status every second. No format of a snapshot has changed.
+**Cost.** One more copy of the records in the folder of snapshots, about 300 bytes a tick. Each writer asks a gateway for the status every second. No format of a snapshot has changed.
 
 **Tests.** `tests/cluster/test_old_runs.py` and `kept_records_test.cpp`. It was K104.

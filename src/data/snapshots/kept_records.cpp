@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <sstream>
 
 #include "data/snapshots/snapshot_index.hpp"
 #include "data/snapshots/snapshot_links.hpp"
@@ -15,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTallyFile = "tally";
+/// The first and the last tick of each stretch that the run could not supply.
+constexpr const char* kGapsFile = "gaps";
 /// Each is synced, so that the work can be given up at any time without a long wait for the disk.
 constexpr u64 kBlockBytes = 16 * MiB;
 constexpr Tick kTicksInBlock = 4096;
@@ -57,6 +60,26 @@ void for_each_block(const Path& path, u64 first, u64 end, const std::stop_token&
 
 std::string tally_of(const RunningHash& hash) { return fmt::format("{} {:016x}\n", hash.bytes(), hash.value()); }
 
+void note_gaps(const Path& file, Tick first, const std::string& lines) {
+  std::string gaps;
+  std::istringstream records(lines);
+  for (std::string line; std::getline(records, line);) {
+    const Tick tick = boost::json::parse(line).at("tick").as_int64();
+    if (tick > first) gaps += fmt::format("{} {}\n", first, tick - 1);
+    first = tick + 1;
+  }
+  if (!gaps.empty()) os::replace_file(file, os::read_file(file).value_or("") + gaps, os::Durability::durable);
+}
+
+/// A disk with a lost archive may have come back.
+bool can_fill_a_gap(const Path& file, RunSource& source) {
+  std::istringstream gaps(os::read_file(file).value_or(""));
+  for (Tick first = 0, last = 0; gaps >> first >> last;) {
+    if (!source.records(first, last).empty()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void KeptRecords::open(const std::string& run, Tick branched_from, const std::stop_token& stop) {
@@ -90,14 +113,20 @@ void KeptRecords::begin_with(const Path& snapshot, const std::stop_token& stop) 
   } catch (const UserError&) {
     return;  // The run has none, and its stores have the records.
   }
-  for_each_block(snapshot / kRecordsFile, 0, listed.at("bytes").to_number<u64>(), stop,
-                 [&](auto block) { append(block); });
-  listed == entry() ? write_tally() : clear();
+  Tick records = 0;
+  for_each_block(snapshot / kRecordsFile, 0, listed.at("bytes").to_number<u64>(), stop, [&](auto block) {
+    append(block);
+    records += std::ranges::count(block, '\n');
+  });
+  read_last_line();
+  const bool has_no_gap = records == last_tick_ - branched_from_;
+  listed == entry() && has_no_gap ? write_tally() : clear();
 }
 
 /// A record has the digest of the grid and the generation, so one that agrees vouches for all before it.
 void KeptRecords::drop_unless_of(RunSource& source) {
   if (last_tick_ == kNoTick ? hash_.bytes() > 0 : source.records(last_tick_, last_tick_) != last_line_) clear();
+  if (can_fill_a_gap(folder_ / kGapsFile, source)) clear();
 }
 
 void KeptRecords::extend(RunSource& source, Tick tick, Instant deadline) {
@@ -118,6 +147,7 @@ void KeptRecords::add_through(RunSource& source, Tick tick, Instant deadline) {
     asked = std::min(tick, asked + kTicksInBlock);
     const std::string lines = source.records(last_tick_ + 1, asked);
     if (lines.empty()) continue;
+    note_gaps(folder_ / kGapsFile, std::max(last_tick_, branched_from_) + 1, lines);
     append(lines);
     read_last_line();
     write_tally();
@@ -164,6 +194,7 @@ void KeptRecords::clear() {
   read_last_line();
   fs::remove(folder_ / kTallyFile);
   append("");
+  fs::remove(folder_ / kGapsFile);
 }
 
 void KeptRecords::read_last_line() {

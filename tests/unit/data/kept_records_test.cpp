@@ -15,8 +15,10 @@ class Records final : public RunSource {
  public:
   std::string lines(Tick first, Tick last) const {
     std::string text;
-    for (Tick tick = std::max(first, first_tick); tick <= last; ++tick)
+    for (Tick tick = std::max(first, first_tick); tick <= last; ++tick) {
+      if (lost.first <= tick && tick <= lost.second) continue;
       text += fmt::format("{{\"tick\":{},\"generation\":{}}}\n", tick, tick < recomputed_from ? 1 : 2);
+    }
     return text;
   }
 
@@ -30,6 +32,7 @@ class Records final : public RunSource {
   }
 
   Tick first_tick = 0;
+  std::pair<Tick, Tick> lost{kNoTick, kNoTick};
   Tick recomputed_from = protocol::kAnyTick;
   i64 served = 0;
 
@@ -111,6 +114,25 @@ TEST_F(Kept, RecordsThatRotAreFetchedAgain) {
   spoil("records-r/records.jsonl", {});
   EXPECT_THROW(snapshot(one, 5000, false), std::runtime_error);
   EXPECT_EQ(snapshot(one, 5000), 5001);
+}
+
+TEST_F(Kept, RecordsThatWereLostAreAskedForAgain) {
+  for (const Tick first : {0, 100, 4096}) {
+    one.remove("r");
+    run.lost = {first, 4500};
+    keep(one, 9000);
+    EXPECT_EQ(snapshot(other, 9001, false), 2);
+    run.lost = {kNoTick, kNoTick};
+    snapshot(one, 9002);
+    std::filesystem::remove(shared.path() / "latest-r");
+  }
+}
+
+TEST_F(Kept, RecordsAreNotBegunWithThoseOfASnapshotThatLacksSome) {
+  run.lost = {100, 200};
+  snapshot(one, 5000);
+  run.lost = {kNoTick, kNoTick};
+  snapshot(other, 5001);
 }
 
 TEST_F(Kept, RecordsOfABranchBeginWithItsFirstTick) {
