@@ -10,7 +10,7 @@
 | **Write the next snapshot's file while the run goes on, and rename it** | Chosen. The format stays, and each snapshot has files of its own. |
 
 **The design.** `KeptRecords` appends the records of saved ticks to `records-RUN/records.jsonl`, whenever there are 1,024 more. The writers take turns by the folder's lock, for a second each.
-Each keeps a running checksum, so the end reads nothing either. A periodic snapshot copies the file and checks it. The last one adds the rest and renames it.
+Each keeps a running checksum. A snapshot checks the file against that, and adds the rest. A periodic one then copies it, and the last one renames it.
 
 A saved tick's record can still change: an alarm may withdraw it, or the run's folder may be restored from a backup. So before it is extended, the file's last line is compared with the run's record of that tick.
 That has the grid's digest and the generation. If they differ, the file is begun again.
@@ -19,6 +19,7 @@ The other writers do not check a `final` that one of them has only just set. Tha
 
 **What still grows.** These read or copy the file at the speed of the disk, and the nodes wait for them.
 
+- The last snapshot reads the file once. At first it trusted the checksum, and a tester's one bad byte gave a `final` from which nothing could start. A damaged file is now fetched again.
 - A launch begins its file with a copy from `latest`, in the background. An end in those first seconds finishes that copy.
 - If a run ends on the very snapshot that it has already, as after a long pause, that is checked.
 
@@ -44,4 +45,4 @@ Then every `node` got SIGTERM.
 | three guests getting their numbers | 0.2 to 0.7 s, with no trend |
 | a writer's `node` | 82 to 93 descriptors; 40 MiB at first, 67 MiB at 0.9 million ticks and 71 MiB at the end |
 
-An earlier run had `final` after 1.0 s and the last exit after 6.4 s, but a mistake in our checker threw its folder away before the comparison. Neither run had the handling of gaps yet.
+An earlier run had `final` after 1.0 s and the last exit after 6.4 s, but a mistake in our checker threw its folder away before the comparison. Neither run had the handling of gaps yet, nor read the file at the end. `verify` did that in about a second.

@@ -4,6 +4,7 @@
 Nothing is lost, and SIGTERM ends it. Found by a developer, while fixing [another](bug-nodes-never-exit.md).
 
 **Fix, where the cluster's folder is shared.** A `node` that exits for the last tick, or for a stop that can no longer be lifted, leaves that word in the file `ended` there. Each `node` removes the file as it starts.
+It is written only if that folder's `begun` names the machine's own run. A tester had woken a suspended machine into the next run's folder, and ended one of its nodes.
 One that hears no leader reads it, and ends as if its roles had heard it. It costs a look at that folder every 2 s, on machines that poll no gateway or find no leader.
 `test_a_node_that_was_frozen_until_the_others_had_gone_exits` in `tests/cluster/test_endings.py` shows it.
 

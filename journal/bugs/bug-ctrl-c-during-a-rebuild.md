@@ -11,4 +11,4 @@ That also covers a replay, a takeover, and a pause that has yet to come to rest.
 
 **Cost.** Ctrl-C takes 10 s in a run that has unsaved ticks and cannot save them, or 3 s with a second one.
 
-**Test.** `test_ctrl_c_during_a_recovery_saves_the_run` in `tests/cluster/test_signals.py`. It was K123.
+**Tests.** `test_ctrl_c_during_a_rebuild_saves_the_run` and `test_ctrl_c_during_a_recovery_saves_the_run` in `tests/cluster/test_signals.py`. It was K123.

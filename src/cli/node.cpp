@@ -97,12 +97,18 @@ class Node {
     return run;
   }
 
+  /// While this machine was suspended, the next run may have been given a folder of the same name.
+  bool is_cluster_folder_of_own_run() const {
+    const std::string run = cluster::run_in_begun_mark(cluster::begun_mark_in(roles_.data().path));
+    return !run.empty() && run == cluster::run_in_begun_mark(cluster::begun_mark_in(cluster_.folder));
+  }
+
   void carry_out(const NodeMachine::Step& step) {
     if (step.excuses_roles) cluster::excuse_from_asking(roles_.data().ending(), *step.excuses_roles);
     if (step.marks_run_as_begun && !std::exchange(has_marked_, true)) mark_run_as_begun();
     if (step.sees_run_go_on) snapshots_.note_that_run_goes_on(status_);
     if (step.obeyed_stop != 0) remember_stop(step.obeyed_stop);
-    if (step.farewell) farewell_.write(*step.farewell);
+    if (step.farewell && is_cluster_folder_of_own_run()) farewell_.write(*step.farewell);
     std::ranges::for_each(step.notices, notify_);
     if (!step.drains_roles) return;
     is_draining_ = true;

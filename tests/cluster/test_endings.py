@@ -120,16 +120,34 @@ def test_machines_that_miss_a_stop_neither_stay_nor_stop_the_next_launch(machine
 
 @pytest.mark.parametrize("ending", ["last tick", "stop"])
 def test_a_node_that_was_frozen_until_the_others_had_gone_exits(machines, endless, ending):
-    cluster = machines(endless, 5, tick_ms=100, threads=1, ticks=60 if ending == "last tick" else None)
+    cluster = machines(endless, 5, tick_ms=20, threads=1)
     cluster.start(*range(5))
-    cluster.await_workers(5)
     cluster.await_tick(5)
+    eventually("all to see it run", lambda: all((cluster.data(number) / "begun").exists() for number in range(5)))
+    if ending == "last tick":
+        # A pause outlasts the launch, so the end cannot come before the machine is frozen.
+        paused = cluster.gateway.request_with_retries("POST", "/v1/pause", "").json()["tick"]
+        cluster.await_tick(paused, "saved_tick")
+        cluster.crash()
+        file = cluster.cluster / "cluster.toml"
+        file.write_text(file.read_text().replace("[run]\n", f"[run]\nticks = {paused + 300}\n"))
+        cluster.start(*range(5))
+    cluster.await_workers(5)
     signal_machine(cluster, 4, signal.SIGSTOP)
-    if ending == "stop":
-        cluster.order("stop")
+    cluster.order("stop" if ending == "stop" else "resume")
     cluster.await_exit(0, 1, 2, 3)
     signal_machine(cluster, 4, signal.SIGCONT)
     cluster.await_exit(4)
+
+
+def test_no_word_of_the_end_is_left_in_the_folder_of_another_run(machines, endless):
+    cluster = machines(endless, 3, tick_ms=20, threads=1)
+    cluster.start(0, 1, 2)
+    eventually("all to see it run", lambda: all((cluster.data(number) / "begun").exists() for number in range(3)))
+    (cluster.cluster / "begun").write_text("0123456789abcdef")
+    cluster.order("stop")
+    cluster.await_exit()
+    assert not (cluster.cluster / "ended").exists()
 
 
 @pytest.mark.parametrize("gateway_answers", [True, False])

@@ -3,7 +3,6 @@
 import fcntl
 import re
 import signal
-import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -12,9 +11,6 @@ from harness.local import frozen, listed_processes, send_signal
 from hotspot import steady_fire
 from machines import machine_name
 from snapshots import ENDLESS, index_of, take_snapshot
-
-# `up` tries for no longer, which a crowded host may need.
-TIME_TO_SAVE_S = 10
 
 
 @contextmanager
@@ -44,12 +40,28 @@ def test_ctrl_c_during_a_recovery_saves_the_run(up, tmp_path):
     seen = cluster.await_tick(20)["tick"]
     with frozen([worker["pid"] for worker in cluster.processes("worker")]):
         cluster.await_status("the loss to show", lambda status: status["state"] != "running")
-        signalled_at = time.monotonic()
         cluster.up.send_signal(signal.SIGINT)
         eventually("it to save or exit", lambda: "saving before" in cluster.complaints() or cluster.up.poll())
     assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGINT
     saved = re.search(r"resumes after tick (\d+)", cluster.complaints())
-    assert (saved and int(saved[1]) >= seen) or time.monotonic() - signalled_at > TIME_TO_SAVE_S
+    assert saved and int(saved[1]) >= seen
+
+
+def test_ctrl_c_during_a_rebuild_saves_the_run(up, tmp_path):
+    def is_recovering():
+        logs = "".join(log.read_text() for log in cluster.run_dir.glob("logs/coordinator-*.log"))
+        return "rebuild_begun" in logs or logs.count("generation_begun") > 1
+
+    scenario = steady_fire(ENDLESS, radius=200).write(tmp_path)
+    cluster = up(scenario, 4, threads=1, recovery="rebuild", use_all_workers=True, checkpoint_every=3600)
+    cluster.await_workers(4)
+    seen = cluster.await_tick(20)["tick"]
+    send_signal([one["pid"] for one in cluster.processes("worker") if one["id"] == 1], signal.SIGKILL)
+    eventually("the rebuild", is_recovering)
+    cluster.up.send_signal(signal.SIGINT)
+    assert cluster.up.wait(TIMEOUT_S) == 128 + signal.SIGINT
+    saved = re.search(r"resumes after tick (\d+)", cluster.complaints())
+    assert saved and int(saved[1]) >= seen
 
 
 def stop_and_signal(up, folder):

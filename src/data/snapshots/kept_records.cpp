@@ -60,6 +60,15 @@ void for_each_block(const Path& path, u64 first, u64 end, const std::stop_token&
 
 std::string tally_of(const RunningHash& hash) { return fmt::format("{} {:016x}\n", hash.bytes(), hash.value()); }
 
+bool is_as_written(const Path& file, const RunningHash& written, const RunSource& source) {
+  RunningHash found;
+  for_each_block(file, 0, written.bytes(), {}, [&](auto block) {
+    if (source.is_interrupted()) throw std::runtime_error("interrupted");
+    found.add(block);
+  });
+  return tally_of(found) == tally_of(written);
+}
+
 void note_gaps(const Path& file, Tick first, const std::string& lines) {
   std::string gaps;
   std::istringstream records(lines);
@@ -136,7 +145,8 @@ void KeptRecords::extend(RunSource& source, Tick tick, Instant deadline) {
 }
 
 void KeptRecords::end_on(RunSource& source, Tick tick) {
-  if (last_tick_ > tick) clear();
+  // The file may have lain there for days, and nothing starts from a snapshot that is damaged.
+  if (last_tick_ > tick || !is_as_written(folder_ / kRecordsFile, hash_, source)) clear();
   drop_unless_of(source);
   add_through(source, tick, Instant::max());
   append("");  // It cuts off what a writer that has died did not tally.

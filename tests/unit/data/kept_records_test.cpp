@@ -110,10 +110,11 @@ TEST_F(Kept, RecordsThatAreTornAreCutOff) {
 }
 
 TEST_F(Kept, RecordsThatRotAreFetchedAgain) {
-  keep(one, 5000);
-  spoil("records-r/records.jsonl", {});
-  EXPECT_THROW(snapshot(one, 5000, false), std::runtime_error);
-  EXPECT_EQ(snapshot(one, 5000), 5001);
+  for (const bool is_last : {false, true}) {
+    keep(one, 5000);
+    spoil("records-r/records.jsonl", {});
+    EXPECT_EQ(snapshot(one, 5000, is_last), 5001);
+  }
 }
 
 TEST_F(Kept, RecordsThatWereLostAreAskedForAgain) {
