@@ -20,6 +20,6 @@ Now [the leader logs them by itself](../inputs-in-parts.md), ahead of all other 
 **Parts that no leader finished** (K16). They stayed if the leader died among them and nobody sent the input again, as after a power cut, or if the fire took the room in those moments.
 Now the next other input [has them cancelled](../inputs-in-parts.md#cancelling-parts) before it is weighed. Until one comes they keep their room, so that a retry can go on from them.
 
-**What is left.** Parts that a client sends by hand are acknowledged inputs, and stay like any other (K103). So do those that 3dd28d8b abandoned, whose keys do not name their input. An amendment can drop both.
+**What is left.** Parts that a client sends by hand are acknowledged inputs, and stay like any other (K103). So do those that 3dd28d8b abandoned, whose keys do not name their input. Those of an input that an amendment has dropped stay too, for the undo. An amendment can drop all these.
 
 **Tests.** The two whose names end in `leaves_none_of_its_parts_in_the_log`, `InputInParts.IsFinishedThoughItsGatewayDies`, `InputInParts.LeavesNothingIfAnotherTakesItsRoom`, and `test_abandoned_parts.py`.

@@ -76,3 +76,24 @@ def test_a_retry_brings_them_again_and_survives_a_crash_and_a_rescue(abandoned, 
     assert cluster.gateway.get("/v1/inputs").body == log
     assert_equals_reference(cluster, scenario, tick)
     assert (tmp_path / "rescued/inputs.jsonl").read_bytes() == log
+
+
+def test_the_parts_of_a_dropped_input_stay_for_the_undo(up, scenario, tmp_path):
+    def amend(*words):
+        before = cluster.gateway.status()["run"]
+        done = tickgrid("amend", "--dir", cluster.run_dir, *words)
+        assert done.returncode == 0, done.stderr
+        cluster.await_status("the new run", lambda now: now["run"] not in (None, before) and now["state"] == "running")
+
+    cluster = up(scenario, 1, tick_ms=20)
+    cluster.await_tick(3)
+    tick = cluster.gateway.add_input(WEATHER, "first")
+    cluster.await_tick(tick)
+    *parts, last = cluster.gateway.get("/v1/inputs").body.splitlines()
+    amend("--drop", len(parts))
+    cluster.await_tick(tick)
+    cluster.gateway.add_input(WIND, "wind")
+    assert count_parts(cluster) == len(parts)
+    (tmp_path / "undo.jsonl").write_bytes(last)
+    amend("--add", tmp_path / "undo.jsonl")
+    assert last in cluster.gateway.get("/v1/inputs").body.splitlines()

@@ -52,7 +52,11 @@ bool LooseParts::cancel_abandoned(const std::function<bool(u64 whole)>& is_waiti
   if (job_.running() || extras_of(*context_.scenario.kernel).condensing == nullptr) return job_.running();
   const std::vector<Input>& planned = context_.metadata().planned_inputs;
   const auto abandoned = std::ranges::find_if(places_, [&](const auto& parts) {
-    return !is_waiting(parts.first) && std::ranges::find(planned, parts.first, whole_of) == planned.end();
+    const auto& [whole, places] = parts;
+    // An amendment that drops an input refuses its key. To undo that takes these parts.
+    const bool is_dropped = is_planned(context_.schedule().inputs().at(places.front())) &&
+                            std::ranges::count(context_.metadata().refused_inputs, whole, &RefusedInput::hash) > 0;
+    return !is_dropped && !is_waiting(whole) && std::ranges::find(planned, whole, whole_of) == planned.end();
   });
   if (abandoned == places_.end()) return false;
   std::vector<Input> inputs = context_.schedule().inputs();
