@@ -194,6 +194,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The leader logs a large input's parts](inputs-in-parts.md)
 - [One reader for each kind of file, on every route](one-reader-on-every-route.md)
 - [The pace follows from the log, and never moves forward](pace-from-the-log.md)
+- [A rebuild at full size is bound by the stores' links, and by the size of its crew](rebuilds-at-full-size.md)
 - [One rule for signals](one-rule-for-signals.md)
 - [Copying the records ahead of the end](records-ahead-of-the-end.md)
 

@@ -762,7 +762,7 @@ It read the tests and the guarantees, and ran nothing.
 | --- | --- |
 | K57's expected failure | **Looser, and not justified.** Its list caught a newly broken limit, the routers' upkeep, under the default recovery, and was then widened. Trace that and fix it. |
 | `test_series.py` | **Looser.** Five tests roll back, where one did, and that was changed after a failure. Keep one on the default, and list that a stall can leave a machine without tiles. |
-| guarantee 24 | **Weaker than at 3dd28d8b.** Its limits include timeouts and failed attempts, which are bugs and no fault model. |
+| guarantee 24 | **Weaker than at 3dd28d8b.** Its limits include timeouts and failed attempts, which are bugs and no fault model. **Met:** it has its old words again, and a rebuild has no timeout. Four attempts can still be defeated by further faults, as at 3dd28d8b. |
 | guarantee 14 | **Weaker.** From 16 stores on, a minority of full disks can halt the run. The reader did not verify that the fix of the witnesses needs this. **Met:** the promise is back, and marked as broken by K153, from 20 stores on. |
 
 Since then, guarantee 24's limits have lost the timeout, and a failed attempt is repeated: see [the bug](bugs/bug-rollbacks-that-no-limit-listed.md). One test of `test_series.py` has the default recovery again.

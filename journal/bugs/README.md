@@ -679,33 +679,28 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 
 ## Rebuilds
 
-- [Kept messages that filled their room ordered no save](bug-filling-logs-order-no-save.md)
-- [A rebuild gave up while it waited for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
-- [A crew mixed two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
 - [Rebuilds became rollbacks for reasons that were no faults](bug-rollbacks-that-no-limit-listed.md)
 - [A rebuild gave up the checkpoint that was under way](bug-rebuild-voids-the-checkpoint.md)
 - [Live workers were rebuilt on symptoms alone](bug-live-workers-rebuilt-on-symptoms.md)
 - [A cut path within a crew was found only when its link broke](bug-cut-path-in-a-crew.md)
-
-## Found at 3dd28d8b, and open
-
+- [After a forced upgrade, a late alarm deleted every sound snapshot](bug-alarm-deletes-sound-snapshots.md)
+- [An observation erased most of a fire while the run was catching up with the clock](bug-observation-weighed-against-the-past.md)
+- [A power cut in a new run's first moments halted it for good](bug-one-listed-store-halts-a-new-run.md)
+- [Some dates of a weather raster were passed over](bug-labels-that-are-passed-over.md)
 - [Recovery refuses a grid that the same workers have just held](bug-recovery-refuses-a-grid-that-fitted.md)
 - [Loading is outside the memory budget](bug-loading-is-outside-the-budget.md)
 - [A large tile takes its worker over the limit](bug-large-tile-breaks-the-limit.md)
 - [One copyset takes a writer's whole part](bug-one-copyset-takes-a-whole-part.md)
-- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
-- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
-- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
-- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
-- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
-- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
-- [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
-- [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
-- [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
+- [Kept messages that filled their room ordered no save](bug-filling-logs-order-no-save.md)
+- [A rebuild gave up while it waited for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A crew mixed two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
+- [A lone replica's wrong tick was saved, and its snapshot passed `verify`](bug-lone-replicas-tick-is-saved.md)
+
+## Found at 3dd28d8b, and open
+
 - [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
-- [Some dates of a weather raster are passed over](bug-labels-that-are-passed-over.md)
 
 ## Later: the tests themselves
 

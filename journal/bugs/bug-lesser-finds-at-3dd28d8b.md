@@ -27,3 +27,13 @@ The copies of its folder take 62 MiB or more each, and the manual's sizes leave 
 
 In 5 of about 105 drains, a store was killed by SIGUSR1, which `Supervisor::drain_store` repeats, probably into a store that is exiting. The drains succeeded.
 At 12 Mbit/s, the status once said that two sound stores did not fetch. A body's size is checked before its token.
+
+## After the second fixes
+
+Models found these by reading 19c7d0e9 and the fixes that followed it. None has been shown, and no fix has been tried.
+
+- **A forced branch goes back too far** (K156). If it loses or withdraws every checkpoint, it replays from tick 0 with the new model, though `beginning-copy` still has its origin.
+  It could keep the origin's checkpoint for good once a build is forced, or be founded again from that copy.
+- **Folders** (K157). `amend --stores` looks for the lock in the folders above a store, and so misses it if the store is a link to another disk and is named there.
+  A start must remove `final` in each earlier folder of snapshots, and waits for one that hangs. A copy of a run cannot be told from a run that has moved, so it removes the original's `final` too. The snapshot and `latest` stay.
+- **Routers** (K157) keep tens of bytes for each guest that has ever joined.
