@@ -13,4 +13,4 @@ If all links are full, many may seem so. Only the first two attempts are therefo
 
 **Cost.** Members whose first contact is that slow cost an attempt.
 
-**Left.** A lost hub of the router, and a cut between a member and a survivor outside the crew, still wait for the link to break.
+**Left.** A lost hub of the router, and a cut between a member and a survivor outside the crew, still wait for the link to break. `KnownIssue.APathBetweenTheCrewAndAnotherSurvivorIsSoonFound` shows the second, with a gap of 2.5 s.

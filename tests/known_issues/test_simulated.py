@@ -46,6 +46,11 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
         assert_passes(program, scenario, seed)
 
 
+@pytest.mark.xfail(shows="the crew waits for a link", strict=False, reason="K24: only members greet each other")
+def test_a_cut_between_the_crew_and_another_survivor_is_soon_noticed():
+    assert_passes("rebuild_tests", "APathBetweenTheCrewAndAnotherSurvivorIsSoonFound", 1)
+
+
 @pytest.mark.xfail(shows=r"\(gap_ms\)", strict=True, reason="the fault is told from a stall only by waiting")
 @pytest.mark.parametrize(
     "program, scenario",

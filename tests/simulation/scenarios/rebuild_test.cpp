@@ -479,6 +479,22 @@ std::set<WorkerId> kill_and_see_crew(RebuildingRun& run, std::size_t place) {
   return *crew;
 }
 
+TEST(KnownIssue, APathBetweenTheCrewAndAnotherSurvivorIsSoonFound) {
+  constexpr u32 kWorkers = 24;
+  RebuildingRun run(rebuilding(steady_plan(kWorkers, 12)), 70);
+  run.plan().severity = Severity::gentle;
+  const std::set<WorkerId> crew = kill_and_see_crew(run, 3);
+  ASSERT_LT(crew.size(), kWorkers - 1);
+  const NodeId member = run.cluster().worker(*crew.rbegin()).process.node();
+  for (u32 other = 0; other < kWorkers; ++other) {
+    if (crew.contains(WorkerId{other})) continue;
+    const NodeId survivor = run.cluster().worker(WorkerId{other}).process.node();
+    run.world().network.cut(member, survivor);
+    run.world().network.cut(survivor, member);
+  }
+  EXPECT_LT(run.run_ticks(20), 1000) << "the crew waits for a link to break";
+}
+
 TEST(Rebuild, TheRestartedWorkerHelpsToReplayTicksWhoseTablesItNeverSaw) {
   Plan plan = rebuilding(steady_plan(8, 24));
   plan.run.repartition_every = 700ms;
