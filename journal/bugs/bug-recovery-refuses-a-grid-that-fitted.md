@@ -17,3 +17,7 @@ That showed in two runs of a small growing fire, and has no fixed scenario.
 `test_a_full_run_still_answers_after_a_worker_has_restarted` in `tests/cluster/test_memory_limits.py`.
 
 **Cost.** A run that has halted for memory steps a lookahead of further ticks after a restart, while those limits allow. If they overflow, that is one more rollback.
+
+**Still open.** A model that tested this fix halted a fast-growing run with far embers, and restarted a worker. The new generation knows no trend, and seals a lookahead. One of those ticks is published, but the messages that it sends do not fit,
+so it can never be saved, and every query gets 503 until workers join. The earlier build does the same. No fix was tried. A worker could report a tick only once its messages have fitted, or a new generation could inherit the trend.
+`tests/known_issues/test_restart_when_full.py` shows it.
