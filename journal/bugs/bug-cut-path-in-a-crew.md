@@ -9,7 +9,7 @@
 **Fix.** Every member greets every other as it begins, and its reports say whom it has not heard. Two that have both had the order for 375 ms, and have heard nothing of each other, are left out of the next attempt.
 If all links are full, many may seem so. Only the first two attempts are therefore failed in this way.
 
-**Test.** `Rebuild.APathWithinTheCrewThatWasCutIsSoonFoundAtAnyAge`.
+**Test.** `Rebuild.APathWithinTheCrewThatWasCutIsSoonFoundAtAnyAge`, with four seeds. At first only one ran, and a second reader objected. Seed 3 then failed: a crew with nothing to replay was not watched in the sealed ticks. It now is.
 
 **Cost.** Members whose first contact is that slow cost an attempt.
 

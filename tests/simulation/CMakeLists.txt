@@ -94,6 +94,11 @@ add_executable(rebuild_tests scenarios/rebuild_test.cpp scenarios/rebuild_limits
 target_link_libraries(rebuild_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  # At some ages, a cut path has shown only with these seeds.
+  foreach(seed 2 3 5)
+    gtest_discover_tests(rebuild_tests TEST_PREFIX seed${seed}. TEST_FILTER "*.APathWithinTheCrewThatWasCut*"
+                         DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000 ENVIRONMENT TICKGRID_SEED=${seed})
+  endforeach()
 endif()
 
 # Periods from 10 ms to a minute.

@@ -291,7 +291,7 @@ auto events_after_a_kill(u64 memory_bytes, bool is_for_good = false) {
   run.checker().worker_lost = true;
   run.stepping(1).retired = is_for_good;
   run.stepping(1).process.kill();
-  run.run_until([&] { return run.rebuilds() > 0 || !run.events["rebuild_failed"].empty(); });
+  run.run_until([&] { return run.rebuilds() > 0 || run.schedule().generation() == Generation{2}; });
   return run.events;
 }
 
@@ -300,7 +300,7 @@ TEST(Rebuild, TheRestartedWorkerMakesUpForRoomThatTheOthersLack) {
 }
 
 TEST(Rebuild, ARollbackForLackOfRoomIsExplained) {
-  EXPECT_THAT(events_after_a_kill(48 * MiB, true)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
+  EXPECT_THAT(events_after_a_kill(68 * MiB, true)["rebuild_failed"], Contains(HasSubstr("the workers can spare")));
 }
 
 TEST(Rebuild, AShardIsRebuiltOnWorkersThatAreHalfEmpty) {

@@ -386,7 +386,7 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
       fail(now, "a hand-over would be as quick", true);
     else if (!attempt.order().rest_tick && attempt.all(&Helper::summary))
       verify(now);
-    else if (!attempt.order().rest_tick && setbacks_.failures < kMostFailuresOnSuspicion)
+    else if (setbacks_.failures < kMostFailuresOnSuspicion)
       examine_links(now);
   }
   if (!attempt_) return;
@@ -424,6 +424,8 @@ void Rebuilds::examine_links(Instant now) {
       return fail(now, name({one.member, other.member}) + " do not hear each other", true);
     }
   }
+  // The sealed ticks are too few to be worth a test.
+  if (attempt_->order().rest_tick) return;
   for (Helper& helper : attempt_->helpers | std::views::values) {
     const bool is_doubted =
         loaded < size ? !helper.has_loaded && 2 * loaded >= size : helper.is_idle || age > kTestCrewAfter;
