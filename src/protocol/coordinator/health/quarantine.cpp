@@ -88,7 +88,10 @@ void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict v
 }
 
 std::optional<bool> Quarantine::test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
-  const std::optional<bool> passed = probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
+  using enum LinkProbe::Presumed;
+  // Its symptoms have outlasted any stall already, and ticks are late for as long as the test takes.
+  const bool is_accused = std::ranges::count(slow_links(), machine) > 0 && !has_failed_test(machine);
+  const std::optional<bool> passed = probe_.test(now, machine, detector, is_accused ? slow_or_busy : sound);
   if (passed == false && sanction_of({machine}) != nullptr) sanctions_.at({machine}).has_failed_test = true;
   return passed;
 }
