@@ -10,6 +10,6 @@
 
 **Test.** `RebuildLimits.AMachineThatPassesItsTestIsNotRebuiltForItsSymptoms` and `...AStallOfUnderASecondCostsAnUnpacedRunNoWorker`.
 
-**Cost.** A slow link that only the monitor has found is rebuilt about a second later. The test for a link that is presumed sound took 2 to 3 s, which `Rebuild.AMachineWithAHopelessLinkHandsOverNothing` did not allow. So such a link gets the test that fails once most probes have been late. A frozen worker stops an unpaced run for a second.
+**Cost.** A slow link that only the monitor has found is rebuilt about half a second later. The test for a link that is presumed sound took 2 to 3 s, which `Rebuild.AMachineWithAHopelessLinkHandsOverNothing` did not allow. So such a link gets the test that fails once most probes have been late. A frozen worker stops an unpaced run for a second.
 
 **Left.** The monitor still names and evicts sound machines now and then. A worker that is silent for longer than the reserve is still replaced, since nothing tells it from one that is destroyed.

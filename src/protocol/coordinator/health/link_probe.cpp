@@ -39,8 +39,8 @@ Duration LinkProbe::time_limit(const Test& test) const {
   // Short ticks leave less time than a busy host may take to wake a process.
   if (test.presumed == Presumed::sound)
     return std::max(budget_, kUsualPeriod) * (test.is_at_work && !test.is_control ? kAllowanceAtWork : 1);
-  // The first probe may have to make the link.
-  return test.against == 0 ? 10 * budget_ : budget_;
+  // The first probe of an idle machine may have to make the link, and no tick waits for it.
+  return test.against == 0 && !test.is_at_work ? 10 * budget_ : budget_;
 }
 
 void LinkProbe::note(Instant now, Test& test, bool is_in_time) {
