@@ -32,6 +32,7 @@ A part whose input never comes is **replaced in its place by a short input that 
 - Before it weighs an input, the leader looks for parts whose own input is neither logged, planned nor waiting.
   It spares inherited parts whose input an amendment has dropped. At first it did not, and a tester found that the drop could then not be undone.
 - A job asks the model for each part's cancellation (`Condensing::cancel`), and checks that a new model takes the whole log with those in the parts' places. That protects parts which an amendment has cut off from their input's key.
+  Nor is an input's part cancelled if another input has an equal one in the same tick, which a replay would forget instead. A reader saw that, and it has no test.
 - The cancellations are logged together, as inputs whose keys name the parts' places. A model that has the part forgets it, and a schedule that applies one overwrites the part.
 - The leader makes the stores' chain anew, and waits up to 2.5 s for the workers to report the room, since a refusal is final.
 

@@ -20,6 +20,14 @@ u64 whole_of(const Input& input) {
 /// without its key.
 std::vector<Command::AddInput> cancellations_for(const Kernel& bare, std::vector<Input> inputs,
                                                  std::span<const std::size_t> places) try {
+  // A model cannot tell equal parts of one tick apart, so in a replay it would forget the other input's.
+  for (const std::size_t place : places) {
+    const Input& part = inputs.at(place);
+    const auto is_twin = [&](const Input& other) {
+      return other.tick == part.tick && other.json == part.json && whole_of(other) != whole_of(part);
+    };
+    if (std::ranges::any_of(inputs, is_twin)) return {};
+  }
   std::vector<Command::AddInput> cancellations;
   for (const std::size_t place : places) {
     Input& part = inputs.at(place);
