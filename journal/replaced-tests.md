@@ -769,3 +769,87 @@ Since then, guarantee 24's limits have lost the timeout, and a failed attempt is
 
 It found K68's story and K71's moved test stricter, and the changes to `store_test.cpp`, `links_test.cpp` and `pages_test.cpp` as strict or justified.
 `test_removal.py` and `test_salvage.py` are looser, as the price of fixing two losses. Guarantees 4, 7, 8, 17 and 19 stand in for no fix.
+
+## A second reading of the tests that changed between 5fb53fc4 and 085fc5ab
+
+A model that wrote none of the changes read the whole difference in `tests`, `web/test` and `bench` (which has none). It ran nothing, so "fails without the fix" was not checked for any test.
+
+### Objections
+
+| test | change | reading |
+| --- | --- | --- |
+| 1. K123, now `test_ctrl_c_during_a_recovery_saves_the_run` | The assertion passes if the run was saved **or** 10 s have gone by. A frozen lone worker under `--recovery rollback` replaces a kill among four under `rebuild`. | **Weaker.** `up` itself tries for 10 s, so an `up` that tries and saves nothing always passes. Only an early exit fails. No test sends Ctrl-C during a rebuild any more. Drop the `or`, giving `up` more time if need be, and add the rebuild. |
+| 2. K24, now `Rebuild.APathWithinTheCrewThatWasCutIsSoonFoundAtAnyAge` | The limit of 1 s and all five cases stay. The expected failures ran seeds 1, 2 and 3, and 5 too at 40 ticks. Now only the default seed runs. | **Seeds were dropped.** At 20 and 40 ticks the bug showed "only with some seeds". Run those seeds again. |
+| 3. K100, `test_small_workers_load_a_tick_within_their_limit` | The disc grows to 1,900 by tick 300, not to 1,369 by 200, at 20 ms a tick. Twelve kills, half a second apart, became three, each of a run at rest. It awaits a rollback after each. The limit of 52 MiB stays. | **Workload and timing changed**, and the message of 8c36e4b3 does not say so. The bug also showed in a crew's loading, which the test does not demand. Restore the kills, or show that this shape fails without the fix. |
+| 4. K99, `test_a_full_run_still_answers_after_a_worker_has_restarted` | The first kill no longer waits for the further ticks that are tried after 10 s. The answer may take 240 s, not 10. f6966f5d took `saved_tick == tick` out of the wait, for 3 as well. It restarts two workers, not one. | **Timing changed**: the run may be less full than the bug needed. The two new `FullMemory` scenarios make up for much of it: they wait 40 s, and one demands that the published tick is saved. Restore the wait, or show that it fails without the fix. |
+| 5. `Rebuild.ARollbackForLackOfRoomIsExplained` | The killed worker stays away. The helper stops at the first `rebuild_failed`, not at generation 2. | **The fault changed, and it is weaker:** it reaches no rollback, and a run that hangs after the message passes. Use a grid that fits the survivors, and await generation 2. The helper's other two users are no weaker. |
+| 6. K104, now `test_the_final_snapshot_takes_over_the_records...` and `Kept.*` | A limit on fresh bytes became "the same file as before the end" and counts of fetched records. | Fair for a long launch. But it waits for the copy before it stops the run. **The old case, an old run that is resumed and ends at once, has no limit now**: nothing is fetched, but all its records may be copied. Test that, or name it as a limit. |
+| 7. Checker `copies.cpp` | It allows the removal of an unlisted archive once the log lists a later one. | K120 needs that, and listed archives stay guarded. But it is **looser than the rule**: it does not ask that the later entry is witnessed. Only transcript 620 does, and no planted bug removes an archive. |
+| 8. K59's seed `910005015 --rebuilds --routed` | Deleted. Transcript 641 tells its story. | The story is the same bug. But **the seed now runs nowhere**. Add it to the fixed seeds in `tests/simulation/CMakeLists.txt`. |
+
+### What was done about them
+
+Nobody has read these mends but their authors.
+
+| objection | answer |
+| --- | --- |
+| 1 | The `or` is gone, and a test sends Ctrl-C during a rebuild. Both fail without the fix. |
+| 2, 5 | REBUILD |
+| 3 | The first workload and all twelve kills are back. It passed in one run without the fix, as it often did. `FetcherTest.HoldsNoMore...` fails without it. |
+| 4 | Both waits are back, and it fails without the fix. **The answer may still take 240 s, and not 10.** |
+| 6 | **Not as strict.** That case is listed as the rest of K104. |
+| 7 | Two stores must have witnessed the later archive's entry. **That is less than a quorum**, and no planted bug removes an archive. |
+| 8 | The seed is among the fixed ones. |
+| the frozen node's race, below | A pause now holds the run. The other tests there are unchanged. |
+
+### New tests that depend on the host
+
+None asserts nothing, though 1 above comes near. None orders its events by sleeping: the only new `sleep`, in `test_nodes_wait_beyond_their_grace...`, is the length of a fault.
+
+| test | change | reading |
+| --- | --- | --- |
+| `test_a_node_that_was_frozen_until_the_others_had_gone_exits[last tick]` | new | It must see five workers and freeze one before a run of 6 s ends. It may fail on a crowded host. |
+| K105, `test_a_join_does_not_wait_for_a_silent_member...` | 12 guests in 24 s, for 5 in 6 s | Same bug, by the wall clock. The limit is just the bug's own cost, so a bug of half the size passes. |
+| `test_staying_nodes_end_well...` | new | It must freeze a node within a run of 2 s. If it is late, it misses its case and does not say so. |
+| `test_rebuild_limits.py` (K113, K114, K116) | moved; K116 now demands its move | Same bugs, workloads and assertions. They forbid a rollback on real processes, which a long stall might cause. |
+| K4, `test_forgotten_wrong_tick.py` | moved | As strict. It still skips if no wrong tick comes in time. |
+
+### No objection
+
+| test | change | reading |
+| --- | --- | --- |
+| K3, `test_unchecked_replica.py`; two tests of `test_doubted_ticks.py`; `faulty_model` | The model refuses to step a tick twice, so that a wrong tick can still be saved. | The workload changed, of necessity. Same assertions. The old workload is a new, stricter test. |
+| `Rebuild.AReplayThatIsWellUnderWayOutlivesALaterSave` | The victim is frozen, not killed, and its part is held back. | The fault changed, so that the case is still reached. Same assertions. |
+| `SlowSpare.CostsNoRollback...` | no rollback; 4 s for 20 | Stricter. |
+| `ACutPathWithinTheCrewCostsAtMostThreeSecondsMore...` | merged into 2 | Stricter: 1 s for 4. |
+| `ALogThatHasGivenWay...`, `ACrewThatDies...` | They demand the logged reason. | Stricter. |
+| K20, K28, K29, K40's scenarios | renamed into the ordinary suites | Unchanged. K40's rest is a new expected failure with the same limit. |
+| `RebuildingRun` | moved to a header | Unchanged. |
+| `TimedModel` | It passes the model's extras on. | Every simulated run now takes the paths with extras, if its model has them. No limit changed. |
+| `FaultInjector::fail_stepping_worker` | It skips an empty roster. | The harness crashed there. No other draw changes. |
+| Two planted bugs | They follow the code. | The same bugs. |
+| Transcript 14 | The job is held earlier, on the standby. | Same demands. |
+| The transcripts' `wording.cpp` | A status also shows `ending`. | Only adds. |
+| K120, K125, the cut gateway: transcripts 620, 640, 685 | moved | 640 is the same. 620 has 10 s for 60, and demands the wait for witnesses. 685 has 4 s for 10. |
+| K68, `test_inputs_under_way.py` | moved | Same stories. |
+| K12, `StarvedCoordinators.*` | simulated; 40 turns for 12, with the same limit of 6 | Stricter, but no longer on real processes. |
+| K143, `SavedAge.OutlivesTheLeaderAndEveryGateway` | simulated, with later saves held off | Same bug, with a limit on both sides. |
+| K102, `AdvisedDisks.NeverFillUp` | replaced, and simulated | The old test demanded one shape of fix. The new one demands the promise, also for the reported one worker and six stores. |
+| K41, `Vetting.AnInputThatIsFarTooLarge...` | It counts a small model's questions, where it timed the wildfire. | Same cause. The 0.5 s are no longer tested. |
+| K101 | moved; it waits for the last halt, not the first | Stricter. |
+| K142, `test_lost_archive.py` | The stores are killed too, and the snapshot is checked. 240 s for 15. | Stricter but for the time. |
+| K106, K111 | moved; 240 s for 3 and 8. K111 demands the advice in the status. | Same bugs, which never ended by waiting. |
+| K124 | A lock holds the snapshot back, in place of frozen stores. It demands exit status 0. | Same wait, with no race. |
+| K80, K82 | moved, with the ordinary fixtures; K80 first awaits its workers | As strict. |
+| The forced upgrade | moved; `==` and `< 15`, for `<=` | Stricter. |
+| K112; `brittle_model` | also a burst, the statuses, and a model with a thread | Stricter. |
+| K67; `writer` in `test_export_files.py` | a really killed export beside a living one | Stricter. The helper's default is as before. |
+| K15, `test_scattering_inputs.py` | Three became two. | The first was the first half of the second. As strict. |
+| K16's expected failure | renamed, and now under K103 | Unchanged. `test_abandoned_parts.py` has K16. |
+| K37's expected failure | The frozen machine has its own folder. | It shows what is left. The old case is an ordinary test. |
+| Two tests of `test_endings.py` | a second SIGTERM; `ended` is removed | Both keep their case under the new behaviour. Same assertions. |
+| `GivesUpOnASilentMemberOfEtcdAfterTenSeconds`; a comment in `test_slow_exit.py` | 3 looks for 4 | As exact. It follows a change of behaviour. |
+| `Vetting.AMemoMustFit...` | 10 MiB suffice, where 8 did | A limit was raised, but it is K101's stated cost, and no fault test. Both refusals stay. |
+| `snapshot_series_test.cpp`, `partial_observations_test.cpp`, `quarantine_test.cpp` | They follow changed signatures. | Same assertions. |
+| `test_a_traced_step...` | the default recovery again | Same assertions. No fault test. |
+| `test_slow_ticks.py`, `test_upgrades.py` (K126), `test_map_what_ifs.py`, `test_weather_messages.py`, `tests/frozen` | more launches, cases, assertions and one fixture | Only add. |
