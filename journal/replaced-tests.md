@@ -794,7 +794,7 @@ Nobody has read these mends but their authors.
 | objection | answer |
 | --- | --- |
 | 1 | The `or` is gone, and a test sends Ctrl-C during a rebuild. Both fail without the fix. |
-| 2, 5 | REBUILD |
+| 2, 5 | All the seeds run again, and seed 3 found a crew with nothing to replay that still waited for the link to break, which is fixed. The lack of room is followed to its rollback. |
 | 3 | The first workload and all twelve kills are back. It passed in one run without the fix, as it often did. `FetcherTest.HoldsNoMore...` fails without it. |
 | 4 | Both waits are back, and it fails without the fix. **The answer may still take 240 s, and not 10.** |
 | 6 | **Not as strict.** That case is listed as the rest of K104. |

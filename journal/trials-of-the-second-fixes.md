@@ -1,6 +1,6 @@
 # What held in the trials of 19c7d0e9
 
-Four models that had written none of the code tried to make real processes lose data or answer wrongly. Three had 19c7d0e9, and the fourth had the first fixes of their finds, at 964906dc.
+Six models that had written none of the code tried to make real processes lose data or answer wrongly. Three had 19c7d0e9, and the others had the fixes that followed, as far as 085fc5ab.
 Each find has a file among [the bugs](bugs/README.md). This is what they could not break. The host was crowded, so limits under a second say little.
 
 ## The stores, the witnesses and the pace
@@ -50,8 +50,22 @@ and a gap of 0.77 s while the recorder itself was stalling. No second reader has
 | an eviction beside two killed leaders and a killed worker | It outlasted them, and was lifted in steps. |
 | 3,000 planned winds and 72 tables | Inputs, a what-if and an amendment took about as long as before. |
 
+## The later fixes
+
+| trial | result |
+| --- | --- |
+| about 30 ends of three nodes, by a stop or by signals at random moments, with killed workers or coordinators | Each left a sound `final` with every record. One took 39 s, which eight more tries did not repeat. |
+| checkpoints dealt over five and six uneven disks, with killed workers, power cuts and a store's chunks deleted | No halt for room, and no tick was given up. |
+| 300 planned inputs of five kinds, 51 live ones, and large weather cut short by killed leaders | 21 parts were cancelled. Keys, ticks, `reference` and a rescue from the stores agreed. |
+| killed leaders, stores and gateways while archives were written; two amendments and a branch | Every record was in `final`. |
+| nine storms of kills, freezes, takeovers, pauses and saves, with one replica and two | About 6,200 ticks equalled `reference`, with no alarm or halt. |
+| two gateways cut from a worker, with links reset and stores killed | No window was refused or differed. |
+| the alarm of a save's check beside a takeover, a stop, SIGTERM and a lost worker | No wrong tick was saved. |
+| rebuilds from a save that a slow writer holds open; seven restarts of a full run with near embers | held |
+
 ## Not tried
 
 - Outages of over a minute, and changes of the witnesses beside an etcd that goes back. Removing machines just after a change of `lasting`, with no stop.
 - A router with over 100 machines up. An external etcd, etcd 3.5 or Slurm beside an amendment, and power cuts within one. A folder of `--snapshots` that hangs. Storage versions 2 to 6, and replacing credentials.
 - The 256 MiB of a forecast's files, parts and merges, Dask, and map tiles.
+- An input's trial in a new process. Crews of over 20. Whether a save's check, or a gateway's slow disk, makes ticks late. Shared folders on NFS.

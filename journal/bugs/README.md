@@ -701,6 +701,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 
 - [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
+- [A writer of snapshots that is cut off or frozen costs `final`](bug-stuck-writer-keeps-the-lock.md)
 
 ## Later: the tests themselves
 

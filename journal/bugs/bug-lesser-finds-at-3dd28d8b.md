@@ -37,3 +37,6 @@ Models found these by reading 19c7d0e9 and the fixes that followed it. None has 
 - **Folders** (K157). `amend --stores` looks for the lock in the folders above a store, and so misses it if the store is a link to another disk and is named there.
   A start must remove `final` in each earlier folder of snapshots, and waits for one that hangs. A copy of a run cannot be told from a run that has moved, so it removes the original's `final` too. The snapshot and `latest` stay.
 - **Routers** (K157) keep tens of bytes for each guest that has ever joined.
+- **The fixes themselves** (K159). A client may post `{"kind":"part","cancels":...}`. It is tried on a model in which a planned input has used that part already, so it is accepted, and the workers then refuse the planned one.
+  If the last kept record lies in a lost archive, `drop_unless_of` clears the file. A `node` that polls no gateway reads `ended` in its main loop, and a `stopped` that a late machine writes there stays for a whole launch.
+  An owner answers a request once for each asker, so a query whose answer a store loses waits until it times out.
