@@ -15,6 +15,9 @@ All were on one machine of 32 cores. Nothing was retried without a change.
 | 324afa1e | not a whole run: the fault trials in `restless`, and the known issues. Four failed: [a worker passed its memory limit](bugs/bug-program-pages-fill-the-least-limit.md), **the product's**; one of K68's cases had been fixed; and K57's scenario broke one more limit, with two seeds | the unit suite ran beside it |
 | 4b4f724d | not a whole run: the unit suite's 2,070 tests passed | the fault trials ran beside it |
 | 1173b293 | one failure of 7,443 tests, in 2,565 s: [a trial mended its own rot](bugs/bug-trial-mends-its-own-rot.md). The test's, and perhaps the product's too | four trials ran beside its last minute |
+| 5fb53fc4 | passed: 7,432 tests in 1,877 s, with a warm cache | compilers ran beside it at idle priority |
+| 085fc5ab | not a whole run: one failure of the 2,255 unit tests and known issues. [A hopeless link's worker was rebuilt too late](bugs/bug-live-workers-rebuilt-on-symptoms.md). **The product's**, new | crowded |
+| b3c8e0c5 | not a whole run: one failure of the cluster suite's 1,905. [A rebuild gave up beside a move](bugs/bug-rebuild-gives-up-before-a-tick-is-due.md#what-is-left). **The product's**, open as K160 | a load of 150 |
 
 ## cf4dd0c0
 

@@ -41,7 +41,9 @@ def test_a_loss_costs_no_rollback_however_long_the_interval_between_saves(up, tm
 
 
 def test_a_rebuild_waits_for_a_tick_that_is_not_yet_due(up, tmp_path):
-    cluster = up(disc(tmp_path, 1620), 8, recovery="rebuild", worker_memory="64MiB", tick_ms=5000, lead=5)
+    cluster = up(
+        disc(tmp_path, 1620), 8, recovery="rebuild", balance="off", worker_memory="64MiB", tick_ms=5000, lead=5
+    )
     saved = cluster.await_tick(0, "saved_tick")
     cluster.await_tick(saved["tick"] + 1)
     assert not rolls_back(cluster, 3)

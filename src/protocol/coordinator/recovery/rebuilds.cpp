@@ -376,8 +376,9 @@ void Rebuilds::supervise(Instant now, const Losses& losses) {
 
   if (!attempt.ends_at) {
     // A worker that cannot keep a version steps no tick before it is due.
-    const bool awaits_clock = publisher_.clock().running() && publisher_.whole() < attempt.order().rest_tick;
-    const Instant due = awaits_clock ? publisher_.clock().due(publisher_.whole() + 1) : Instant::min();
+    const std::optional<Tick> rest = attempt.order().rest_tick;
+    const TickClock& clock = publisher_.clock();
+    const Instant due = rest && clock.running() ? clock.due(std::min(publisher_.whole() + 1, *rest)) : Instant::min();
     const bool is_drain =
         std::ranges::all_of(attempt.order().lost, [&](const Member& one) { return has(losses.slow, one); });
     if (now - std::max(attempt.progressed_at, due) > kRebuildStallsAfter)
