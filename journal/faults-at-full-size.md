@@ -38,8 +38,8 @@ These are the worst gaps of `ridges-2b` on set 4, in ms. Bold ones miss the aim.
 After one loss or a freeze, the last late tick came within 1.2 s. With 3dd28d8b they were still late at the next fault.
 **No single machine was destroyed or frozen above 0.9 billion cells**, so the aim of 1 s is not shown at the full size.
 
-**The two rollbacks do not compare the builds.** In both, the five machines held every copy of some chunk, so the run went back to the checkpoint before the saved one.
-That happened in two of the eight losses of five. It is beyond the guarantee of two lost disks. But [the new build took 21 s longer to admit it](bugs/bug-rebuild-retries-without-its-chunk.md).
+**The two rollbacks had one cause, and do not compare the builds' crews.** The loss came while a new checkpoint awaited its third copies, and took both copies of some chunk. The run went back to the announced one, so nothing that was confirmed was lost.
+That happened in two of the eight losses of five. [The new build took 21 s longer to give up](bugs/bug-rebuild-retries-without-its-chunk.md).
 
 ## The other sets
 
@@ -61,4 +61,4 @@ That happened in two of the eight losses of five. It is beyond the guarantee of 
 | the cap, 1.9 s | The machine was evicted after 2.9 s, and its rebuild began 2 s later and took 2 s more. The ticks crossed its link until then. |
 | the lag | From about tick 700 this fire [takes all of its budget](halving-the-tick.md), so nothing is left with which to catch up. |
 
-The borrowed machines cost 192 core-hours.
+The borrowed machines cost 191 core-hours.

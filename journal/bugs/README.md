@@ -694,6 +694,7 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
 - [Kept messages that filled their room ordered no save](bug-filling-logs-order-no-save.md)
 - [A rebuild gave up while it waited for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A rebuild was tried four times from a checkpoint that had lost a chunk](bug-rebuild-retries-without-its-chunk.md)
 - [A crew mixed two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
 - [A lone replica's wrong tick was saved, and its snapshot passed `verify`](bug-lone-replicas-tick-is-saved.md)
 
