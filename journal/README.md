@@ -87,7 +87,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [A store's writes and etcd's fsync](disk-writes.md)
 - [What a checkpoint costs the processors](checkpoint-cost.md), and [what etcd does](etcd-cost.md)
 - [A link within a machine is authenticated, and not encrypted](links-within-a-machine.md)
-- [The last proofs on real machines](last-proofs.md)
+- [The last proofs on real machines](last-proofs.md), and [what a fault costs at two billion cells](faults-at-full-size.md)
 - [Old against new](old-against-new.md)
 
 ### Faults
@@ -150,6 +150,7 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - Independent trials of [the endings, the upgrades and long periods](trials-of-endings-and-periods.md), with Santa Ana through faults; of [clients and the map](audit-of-clients-and-the-map.md); of [the weather and the new physics](breaking-the-weather.md); and of [the vector reader](trial-of-the-vector-reader.md)
 - [The audit of the finished source](audit-of-the-finished-source.md)
 - [Fresh seeds and old defects on the finished source](seeds-and-defects-on-the-finished-source.md)
+- [What held in the trials of 19c7d0e9](trials-of-the-second-fixes.md)
 
 ### Clients and documents
 
@@ -193,6 +194,9 @@ and [one-machine-record.md](one-machine-record.md) those of the finished source 
 - [The leader logs a large input's parts](inputs-in-parts.md)
 - [One reader for each kind of file, on every route](one-reader-on-every-route.md)
 - [The pace follows from the log, and never moves forward](pace-from-the-log.md)
+- [A rebuild at full size is bound by the stores' links, and by the size of its crew](rebuilds-at-full-size.md)
+- [One rule for signals](one-rule-for-signals.md)
+- [Copying the records ahead of the end](records-ahead-of-the-end.md)
 
 ## Old names
 

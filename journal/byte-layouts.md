@@ -119,6 +119,7 @@ parts of 128 KiB. The parts of a new base are written one at a time, between the
 | `scratch` | nothing. It is written to make a transaction a writing one |
 
 `src/protocol/log/log.hpp` defines the entries, and [the journal](etcd-rot.md#how-the-log-is-written-and-read) describes the transactions.
+An input whose key is a line break, `cancels ` and a number [takes the place of the part](inputs-in-parts.md#cancelling-parts) with that number among the inputs.
 tickgrid deletes old keys but never compacts, because that would affect everybody who shares the etcd.
 
 ## A store's folder
@@ -146,6 +147,7 @@ A store syncs the pieces, then the witness, and then removes the pieces that it 
 
 Since storage version 15, an entry that adds or retires witnesses of a run that has begun has a `WitnessChange`, and an image ends with the last of them.
 It has that entry's index, how many former witnesses must witness it, the ids that joined and the locations that left. A later one with a quorum of 0 ends it.
+Also since then, a `CheckpointOrder` may end with its portions, each `[writer, place of the copyset, slices]`.
 A file `begun` has the run's id, a space, the hash of that id and a line break, both in 16 hexadecimal digits. The bare id of earlier versions is read too.
 
 | text | holds | is on |
@@ -213,8 +215,19 @@ What a model imports (`include/tickgrid/pages.hpp`) becomes two files, which a s
 The cache in `~/.cache/tickgrid` has two more files for each import. `.notes` holds what it printed. The first line of `.sources` is a hash of the index, of the notes, and of each
 source's path, inode, size, modification time and status change time. The paths follow, each ended by a zero byte.
 
+## Endings
+
+In storage version 15, an entry may have a `Parting`: `[stage, workers]`, or `[]` once the cluster is leaving no more. The stage is 1 when it has begun, and 2 when everybody is let go. An image ends with the last of them.
+
+Beside the automatic snapshots, `records-RUN/records.jsonl` is the start of the next one's file of that name. `records-RUN/tally` has the number of its bytes that are durable, a space, their XXH3 in 16 hexadecimal digits, and a line break.
+`records-RUN/gaps` has a line with the first and the last tick of each stretch that the run could not supply.
+
+`ended` in a cluster's folder has the same line as `ending` in a data folder.
+
 ## Withdrawn ticks
 
 In storage version 15, an entry may have a `Withdrawal`: `[first_tick]`. It adds a `Build` with the basis 3, whose `forced_at` is that entry.
 
 A gateway's `published.synced` holds marks of 32 bytes: the tick, its fingerprint, the run and a hash of its inputs and builds. The hash of them all (8) follows.
+
+In storage version 15, a `Manifest` may end with `is_unchecked`. An entry may have a `FollowsClock`: `[true]`, or `[]` once a launch no longer does. An image, a `History` and an `Excerpt` may end with the same fact.

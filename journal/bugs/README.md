@@ -204,6 +204,11 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [A cut path or a stale link wasted a rebuild's attempts](bug-rebuilds-waste-attempts.md), and [wrong suspicion starved the saving](bug-suspicion-starves-the-saving.md)
 - [After a rebuild, the queries that were with the lost worker waited 5 s and were refused](bug-queries-wait-for-a-lost-worker.md)
 - [What a worker relayed for others was not counted](bug-relays-outside-the-budget.md)
+- [An archive that no entry listed stayed for good](bug-unlisted-archive-stays-for-good.md)
+- [An export that was killed left its draft for good](bug-killed-export-leaves-its-draft.md)
+- [The copies of etcd's folder had no budget](bug-copies-of-etcd-have-no-budget.md)
+- [A save was confirmed on two disks beside a store that had recovered](bug-recovered-store-is-passed-over.md)
+- [Kept checkpoints gave way one checkpoint too soon](bug-kept-checkpoints-give-way-too-soon.md)
 - [A repartition that was acknowledged could be dropped](bug-repartition-dropped.md)
 - [Answers were sent again while they were on their way](bug-repeated-answers.md)
 - [Replacing a model's library halted the run at the next death, and nothing said why](bug-replaced-library.md)
@@ -566,6 +571,11 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [After an amendment, `latest` went back for ten minutes](bug-latest-went-back.md)
 - [A lead beside a dated tag was ignored](bug-lead-beside-a-dated-tag.md)
 - [Looking at a finished run removed its `final`](bug-looking-removed-final.md)
+- [`amend --stores` took the stores of a live run](bug-amend-takes-live-stores.md)
+- [One damaged spare checkpoint kept an amended run from beginning](bug-damaged-past-bars-the-founding.md)
+- [A failed folder of snapshots barred every start, and named no way out](bug-failed-snapshots-folder-bars-the-start.md)
+- [An amendment hid an alarm](bug-amendment-hides-an-alarm.md)
+- [`snapshot --stores` handed on a tick that an old alarm doubted](bug-rescue-ignores-an-old-alarm.md)
 - [A rescue from an earlier release's stores lacked the refusals in silence](bug-old-stores-lack-refusals.md)
 - [A refused launch closed the folder that it named](bug-refused-launch-closed-a-folder.md)
 - [The same command was taken for another beginning](bug-same-command-was-another-beginning.md)
@@ -642,27 +652,56 @@ The earlier bugs are grouped by the harm that they did, and those found after 1e
 - [What was not known yet passed for a figure](bug-unknown-passes-for-known.md)
 - [`/v1/weather` left out the planned inputs](bug-weather-route-without-planned-inputs.md)
 - [A what-if acted late, was overruled, or was dropped](bug-what-if-bound-wrongly.md)
+- [A large input was sent a third time](bug-large-input-sent-three-times.md)
+- [A new leader gave its model every input before it sealed a tick](bug-new-leader-adds-every-input.md)
+- [An observation waited beyond its 8 s](bug-observation-waits-twice.md)
+- [An input that crashed a model with threads took the leader with it](bug-trial-without-a-copy.md)
+- [An etcd 3.4 with a configuration file never answered, and nothing said why](bug-etcd-without-its-gateway.md)
+- [A checkpoint could be announced by the entry that dropped it](bug-announced-checkpoint-is-displaced.md)
+- [The first line of a station's new table did not reach the fuel](bug-first-line-of-a-new-table-is-lost.md)
+- [Starved coordinators took the lead from each other without end](bug-starved-coordinators-take-turns.md)
+- [Three times and a height were misread in silence](bug-times-and-heights-misread.md)
+- [A wind outran the tick once the weather before it had changed](bug-weather-outruns-the-tick-after-a-change.md)
+- [An amendment vouched for ticks that an alarm had withdrawn](bug-amendment-vouches-for-withdrawn-ticks.md)
+- [A road whose `tunnel` was "NA" stopped no fire](bug-empty-cell-makes-a-tunnel.md)
+- [A forced upgrade left `first_changed_tick` as it was](bug-forced-upgrade-keeps-first-changed-tick.md)
+- [The map kept ordering forecasts from a gateway that was cut off](bug-forecast-from-a-cut-off-gateway.md)
+- [A save just after a stop left nodes up for good](bug-save-takes-back-the-end.md)
+- [A time that was only in a raster's name was passed over](bug-time-only-in-a-files-name.md)
+- [A wrong record stranded a run with one replica](bug-wrong-record-strands-one-replica.md)
+- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
+- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
+- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
+- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
+- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
+- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
+- [A gateway that was cut from one worker was not ready, though it answered some windows](bug-readiness-beside-a-cut-path.md)
 
-## Found at 3dd28d8b, and open
+## Rebuilds
 
+- [Rebuilds became rollbacks for reasons that were no faults](bug-rollbacks-that-no-limit-listed.md)
+- [A rebuild gave up the checkpoint that was under way](bug-rebuild-voids-the-checkpoint.md)
+- [Live workers were rebuilt on symptoms alone](bug-live-workers-rebuilt-on-symptoms.md)
+- [A cut path within a crew was found only when its link broke](bug-cut-path-in-a-crew.md)
+- [After a forced upgrade, a late alarm deleted every sound snapshot](bug-alarm-deletes-sound-snapshots.md)
+- [An observation erased most of a fire while the run was catching up with the clock](bug-observation-weighed-against-the-past.md)
+- [A power cut in a new run's first moments halted it for good](bug-one-listed-store-halts-a-new-run.md)
+- [Some dates of a weather raster were passed over](bug-labels-that-are-passed-over.md)
 - [Recovery refuses a grid that the same workers have just held](bug-recovery-refuses-a-grid-that-fitted.md)
 - [Loading is outside the memory budget](bug-loading-is-outside-the-budget.md)
 - [A large tile takes its worker over the limit](bug-large-tile-breaks-the-limit.md)
 - [One copyset takes a writer's whole part](bug-one-copyset-takes-a-whole-part.md)
-- [A long run leaves no final snapshot](bug-final-snapshot-grows-with-age.md)
-- [A join asks etcd once for each earlier guest](bug-join-scans-every-guest.md)
-- [`up` keeps the ports of drained workers](bug-up-keeps-drained-ports.md)
-- [An etcd 3.4 with a configuration file never answers](bug-etcd-without-its-gateway.md)
-- [Kept messages that fill their room order no save](bug-filling-logs-order-no-save.md)
-- [A rebuild gives up while it waits for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
-- [A crew mixes two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
-- [Ctrl-C during a rebuild does not try to save](bug-ctrl-c-during-a-rebuild.md)
-- [A first signal during the last snapshot costs `final`](bug-signal-during-the-last-snapshot.md)
-- [A repartition before the upgrade bars the way back](bug-repartition-bars-the-way-back.md)
 - [A lost archive ends every later snapshot](bug-lost-archive-ends-every-snapshot.md)
-- [A large input is sent a third time, and a last copy comes late](bug-large-input-sent-three-times.md)
-- [A gateway that is cut from one worker is not ready, though it answers some windows](bug-readiness-beside-a-cut-path.md)
+- [Kept messages that filled their room ordered no save](bug-filling-logs-order-no-save.md)
+- [A rebuild gave up while it waited for a tick to be due](bug-rebuild-gives-up-before-a-tick-is-due.md)
+- [A crew mixed two checkpoints of one tick](bug-crew-mixes-two-checkpoints.md)
+- [A lone replica's wrong tick was saved, and its snapshot passed `verify`](bug-lone-replicas-tick-is-saved.md)
+
+## Found at 3dd28d8b, and open
+
+- [A machine whose host takes its cores keeps its share](bug-robbed-machine-keeps-its-share.md)
 - [Lesser finds at 3dd28d8b](bug-lesser-finds-at-3dd28d8b.md)
+- [A writer of snapshots that is cut off or frozen costs `final`](bug-stuck-writer-keeps-the-lock.md)
 
 ## Later: the tests themselves
 

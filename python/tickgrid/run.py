@@ -2,7 +2,7 @@ import io
 import json
 import math
 import uuid
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from functools import partial
 from typing import Any
@@ -45,15 +45,20 @@ def array_in(npy):
     return np.frombuffer(bytearray(npy), row_type, rows, file.tell())
 
 
-def plain(value: Any) -> Any:
-    """What JSON has in place of a time, or of numpy's numbers, in any input."""
+def plain(value: Any, has_zone: Callable[[], bool] = lambda: True) -> Any:
+    """What JSON has in place of a time, or of numpy's numbers, in any input.
+
+    numpy's times are in UTC, as the client gives them, unless the run's start has no zone.
+    """
     if isinstance(value, np.datetime64):
-        return str(value.astype("datetime64[s]"))
+        return f"{value.astype('datetime64[s]')}{'Z' * has_zone()}"
+    if hasattr(value, "tz_localize") and getattr(value, "tzinfo", "") is None and has_zone():
+        raise TypeError(f"pandas's {value} may be in UTC or on the run's clock; give it its zone with tz_localize()")
     if hasattr(value, "isoformat"):
         return value.isoformat()
     if not hasattr(value, "tolist"):
         raise TypeError(f"an input cannot hold a {type(value).__name__}")
-    return value.tolist()
+    return list(value) if isinstance(value, np.ndarray) and value.dtype.kind == "M" else value.tolist()
 
 
 class Run:
@@ -104,6 +109,9 @@ class Run:
         if not model or (fields and fields != tuple(field["name"] for field in model["fields"])):
             model = self._known_model = self.model
         return model
+
+    def _plain(self, value: Any) -> Any:
+        return plain(value, lambda: (self._described().get("start") or "Z").endswith("Z"))
 
     def location(self) -> dict:
         """The options by which the program reaches this run. It raises Refused if another has taken the address."""
@@ -266,7 +274,7 @@ class Run:
         """
         key = str(uuid.uuid4() if key is None or key == "" else key)
         headers = {"Content-Type": "application/json", "Idempotency-Key": key}
-        body = json.dumps(document, default=plain).encode()
+        body = json.dumps(document, default=self._plain).encode()
         try:
             return self._saw(json.loads(self._connection.request("/v1/inputs", body, headers)[1])["tick"])
         except BaseException as error:
@@ -307,8 +315,8 @@ class Run:
         old = (is_numbered and self._run_of_lines) or self._connection.run
         if old != self._connection.run:
             raise Refused(412, "the run has been amended since inputs() numbered its lines; call that again")
-        lines = "".join(json.dumps(line, default=plain) + "\n" for line in add)
-        body = json.dumps({"drop": list(map(self._line_shown_as, drop)), "add": lines}, default=plain).encode()
+        lines = "".join(json.dumps(line, default=self._plain) + "\n" for line in add)
+        body = json.dumps({"drop": list(map(self._line_shown_as, drop)), "add": lines}, default=self._plain).encode()
         headers = {"Content-Type": "application/json"} | naming(old)
         last_tick = json.loads(self._connection.request("/v1/amend", body, headers)[1])["last_tick"] or 0
         patience, reached = Patience(self._connection.patience_s), None

@@ -55,6 +55,7 @@ void add_worker(CommandLine& line) {
   add_memory(command, "--memory", worker.memory_bytes);
   add_threads(command, worker.threads, "How many threads step its tiles")->capture_default_str();
   add_as_large(command, worker.as_large);
+  command.add_flag("--leaving", worker.is_leaving)->group("");
   command.add_option("--numa-node", worker.numa_node, "Run only on the cores of this NUMA node")
       ->transform(whole_number(0, kMostId));
   command.add_option("--sharers", worker.sharers, "How many workers share this machine's memory and link")
@@ -66,6 +67,7 @@ void add_coordinator(CommandLine& line) {
   auto [command, coordinator] =
       line.add<cluster::CoordinatorArguments>(kGroup, "coordinator", "Lead the run, or stand by");
   add_role(command, coordinator.role);
+  command.add_flag("--try-inputs", coordinator.tries_inputs)->group("");
   add_coordinators(command, coordinator.role, "All of them, which spares etcd. An --ending-file needs them");
   add_address(command, "--etcd", coordinator.etcd, "etcd's client addresses, separated by commas")
       ->required()
@@ -110,6 +112,7 @@ void add_gateway(CommandLine& line) {
   command.add_option("--snapshots", gateway.snapshots, "Remove the link `final` there once the run goes on")
       ->type_name("DIR");
   command.add_option("--amendments", gateway.amendments)->group("");
+  command.add_option("--synced-marks", gateway.synced_marks)->group("");
   command.add_flag("--supervised", gateway.is_supervised)->group("");
   gateway.remove_ends = data::remove_ends;
   command

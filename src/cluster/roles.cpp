@@ -33,6 +33,7 @@
 #include "os/steal_meter.hpp"
 #include "os/threads.hpp"
 #include "os/wall_time.hpp"
+#include "protocol/coordinator/commands/trial.hpp"
 #include "protocol/memory/margins.hpp"
 #include "protocol/store/files.hpp"
 #include "protocol/store/store.hpp"
@@ -163,12 +164,17 @@ int run(const WorkerArguments& worker, scenario::Models models) {
                                   .router = host.router(),
                                   .ending_question = question_left_to_role(hosting)};
   if (worker.as_large) behave_as_large(options);
+  options.starts_leaving = worker.is_leaving;
   return host.run(*protocol::make_worker(scenario, std::move(options)));
 }
 
 int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   const RoleArguments& role = coordinator.role;
   const Scenario scenario = set_up_process("coordinator", role, models);
+  if (coordinator.tries_inputs) {
+    os::serve_call(std::bind_front(protocol::run_packed_trial, scenario.kernel));
+    return 0;
+  }
   if (const auto& imported = scenario.kernel->imported; imported && imported->lacks_pages()) {
     throw UserError(fmt::format("{}.pages is missing; a coordinator's machine needs it", imported->files().name));
   }
@@ -187,7 +193,10 @@ int run(const CoordinatorArguments& coordinator, scenario::Models models) {
   protocol::CoordinatorOptions options = coordinator.run.for_coordinator(scenario);
   if (coordinator.run.as_large) behave_as_large(options);
   options.id = protocol::CoordinatorId{role.id};
-  options.sandbox = [](const auto& work, std::span<std::byte> result) { os::call_in_fork(work, result); };
+  options.sandbox = [](const auto& work, std::span<std::byte> result) {
+    if (!os::try_in_fork(work, result)) throw protocol::NoSandbox{};
+  };
+  options.try_in_new_process = std::bind_front(os::call_in_new_process, "--try-inputs");
   options.incarnation = new_incarnation();
   options.address = host.address();
   options.machine = machine_of(role);
@@ -255,6 +264,7 @@ int run(const StoreArguments& store, scenario::Models models) {
       .files = host.files(),
       .ending_question = question_left_to_role(hosting)};
   options.is_copy = os::is_copy(store.data / protocol::kWitnessFile);
+  options.wall_time = os::WallTime();
   if (store.is_supervised) use_supervisors_memory(options);
   bool is_dismissed = false;
   options.on_dismissal = [&] { is_dismissed = true; };
@@ -289,14 +299,16 @@ int run(const GatewayArguments& gateway, scenario::Models models) {
     http.read_token = read_token(secrets.read_token());
     http.operator_token = read_token(secrets.operator_token());
   }
-  host::Host host(host_options(role, scenario, Kind::central));
-  return http::run_gateway(
-      host, scenario,
-      {.incarnation = new_incarnation(),
-       .coordinators = role.coordinators,
-       .machine = machine_of(role),
-       .lasting_memory = gateway.is_supervised ? marks_in_supervisors_memory() : std::span<protocol::PublishedMark>()},
-      http);
+  host::HostOptions hosting = host_options(role, scenario, Kind::central);
+  protocol::GatewayOptions options{
+      .incarnation = new_incarnation(), .coordinators = role.coordinators, .machine = machine_of(role)};
+  if (gateway.is_supervised) options.lasting_memory = marks_in_supervisors_memory();
+  if (!gateway.synced_marks.empty()) {
+    options.sync_marks = std::bind_front(GatewayMemory::sync, gateway.synced_marks);
+    hosting.threads = 1;
+  }
+  host::Host host(hosting);
+  return http::run_gateway(host, scenario, std::move(options), http);
 }
 
 }  // namespace tickgrid::cluster

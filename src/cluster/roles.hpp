@@ -50,6 +50,8 @@ struct WorkerArguments {
   /// As RunOptions::as_large. All the workers of a run must agree on it.
   bool as_large = false;
   std::optional<u32> numa_node;
+  /// It takes the place of one that died while it drained.
+  bool is_leaving = false;
 };
 
 struct CoordinatorArguments {
@@ -65,6 +67,8 @@ struct CoordinatorArguments {
   /// So that the status can name those that have yet to start.
   std::vector<std::string> machines;
   bool keeps_stops = false;
+  /// The process only makes one trial for the coordinator that has started it.
+  bool tries_inputs = false;
 };
 
 struct StoreArguments {
@@ -92,6 +96,8 @@ struct GatewayArguments {
                       std::size_t least_inputs) = nullptr;
   /// Where its `up` looks for amendments, if it has one.
   Path amendments;
+  /// The copy of its GatewayMemory, if the run has two replicas.
+  Path synced_marks;
 };
 
 /// A run keeps its fingerprint when it is made longer, but its processes must agree on how long it is.

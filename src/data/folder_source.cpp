@@ -57,6 +57,7 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.archives = std::move(history.archives);
     catalogue.run.builds = std::move(history.builds);
     catalogue.run.origin = history.origin;
+    catalogue.run.follows_clock = history.follows_clock;
     std::ranges::copy(history.kept, std::back_inserter(catalogue.checkpoints));
     catalogue.kept = std::move(history.kept);
   }
@@ -70,13 +71,27 @@ void read_catalogue(const StoreRemains& remains, Tick saved_tick, FolderSource::
     catalogue.run.highest_tick = std::max(catalogue.run.highest_tick, one.tick);
 }
 
-/// The stores had no refusals and no pause before storage version 15. `dir` may be the folder of an `up`, or anything.
+void add_body_hashes(std::span<const protocol::Input> logged, std::span<protocol::Input> stored) {
+  for (std::size_t n = 0; n < std::min(logged.size(), stored.size()); ++n) {
+    if (!stored[n].body_hash && stored[n].key == logged[n].key) stored[n].body_hash = logged[n].body_hash;
+  }
+}
+
+/// A log from before storage version 15 has not withdrawn them.
+void drop_doubted_checkpoints(const protocol::RunMetadata& metadata, FolderSource::Catalogue& catalogue) {
+  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });
+}
+
+/// The stores had no refusals, no pause, no hashes of bodies and no alarm's doubt before storage version 15. `dir` may
+/// be the folder of an `up`, or anything.
 void add_what_only_etcd_has(const Path& dir, scenario::Models models, FolderSource::Catalogue& catalogue) try {
   const RunStorage storage(dir, models);
   const LogInspection inspection = inspect_sound_log(storage.etcd(), storage.folders());
   if (inspection.run != catalogue.run.run) throw UserError("that etcd is another run's");
   catalogue.run.refused_inputs = inspection.log.value().metadata().refused_inputs;
   catalogue.run.is_paused = is_paused(inspection.log.value().metadata());
+  add_body_hashes(excerpt_of(inspection.log.value(), {}).inputs, catalogue.run.inputs);
+  drop_doubted_checkpoints(inspection.log.value().metadata(), catalogue);
 } catch (const std::exception&) {
   catalogue.gaps.other.push_back(
       fmt::format("build {} kept the refused keys and the pause in etcd alone; if that can still be started, "
@@ -92,8 +107,7 @@ void require_beginning(const FolderSource::Catalogue& catalogue) {
     return;
   throw UserError(
       "the run has stored no tick and no input yet; resume it, or go back to its scenario, with any --from and "
-      "--inputs "
-      "that it was given");
+      "--inputs that it was given. If `amend --dir` has made it, go back to the old run in superseded/ instead");
 }
 
 }  // namespace
@@ -108,8 +122,7 @@ std::unique_ptr<FolderSource> FolderSource::of_run(const Path& dir, scenario::Mo
   catalogue.kept = metadata.kept;
   catalogue.runnable_tick = inspection.log->highest_runnable();
   for (const protocol::Manifest* checkpoint : metadata.checkpoints()) catalogue.checkpoints.push_back(*checkpoint);
-  // A log from before storage version 15 has not withdrawn them.
-  std::erase_if(catalogue.checkpoints, [&](const auto& one) { return one.tick >= metadata.first_in_doubt; });
+  drop_doubted_checkpoints(metadata, catalogue);
   std::multimap<protocol::ChunkKey, Path> files;
   for (const auto& [machine, folder] : storage.folders()) files.merge(chunk_files_in(folder));
   return std::make_unique<FolderSource>(storage.scenario(), std::move(catalogue), std::move(files));
@@ -154,8 +167,13 @@ void FolderSource::add_from_log(const protocol::Excerpt& run) {
   protocol::Excerpt& known = catalogue_.run;
   if (run.run != known.run) throw std::runtime_error("the stores' folders are of another run than the log");
   if (run.inputs.size() > known.inputs.size()) known.inputs = run.inputs;
+  add_body_hashes(run.inputs, known.inputs);
   if (run.refused_inputs.size() > known.refused_inputs.size()) known.refused_inputs = run.refused_inputs;
   known.highest_tick = std::max(known.highest_tick, run.highest_tick);
+}
+
+Tick FolderSource::present() {
+  return std::max({catalogue_.run.highest_tick, catalogue_.runnable_tick, tick_by_clock(scenario_, catalogue_.run)});
 }
 
 std::string FolderSource::open(std::string_view what, std::span<const protocol::ChunkRef> chunks) {

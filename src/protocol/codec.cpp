@@ -43,6 +43,12 @@ constexpr std::size_t kPlainSize<Retirement> = 2;
 template <>
 constexpr std::size_t kPlainSize<WitnessChange> = 0;
 template <>
+constexpr std::size_t kPlainSize<FollowsClock> = 0;
+template <>
+constexpr std::size_t kPlainSize<History> = 4;
+template <>
+constexpr std::size_t kPlainSize<Parting> = 0;
+template <>
 constexpr std::size_t kPlainSize<Founding> = 2;
 template <>
 constexpr std::size_t kPlainSize<CheckpointChunk> = 3;
@@ -81,6 +87,12 @@ constexpr u32 kLaterVersion<Commanded> = 12;
 template <>
 constexpr u32 kLaterVersion<WitnessChange> = 15;
 template <>
+constexpr u32 kLaterVersion<FollowsClock> = 15;
+template <>
+constexpr u32 kLaterVersion<History> = 15;
+template <>
+constexpr u32 kLaterVersion<Parting> = 15;
+template <>
 constexpr u32 kLaterVersion<Origin> = 14;
 template <>
 constexpr u32 kLaterVersion<Superseded> = 15;
@@ -97,9 +109,13 @@ constexpr std::size_t kSizeBefore15 = SIZE_MAX;
 template <>
 constexpr std::size_t kSizeBefore15<Beginning> = 3;
 template <>
+constexpr std::size_t kSizeBefore15<CheckpointOrder> = 6;
+template <>
 constexpr std::size_t kSizeBefore15<Excerpt> = 8;
 template <>
 constexpr std::size_t kSizeBefore15<Origin> = 3;
+template <>
+constexpr std::size_t kSizeBefore15<Manifest> = 6;
 
 class Writer {
  public:

@@ -10,7 +10,7 @@
 namespace tickgrid::protocol {
 
 /// Raised with every change to a message. Processes of different versions refuse each other.
-inline constexpr u32 kWireVersion = 22;
+inline constexpr u32 kWireVersion = 23;
 /// Raised with every change to what is kept in etcd or in a chunk.
 inline constexpr u32 kStorageVersion = 15;
 /// Whatever needs nothing newer is written in this version. So a run that waits for its upgrade is not converted, and
@@ -67,6 +67,11 @@ ScheduleDelta decode_delta(const Bytes& bytes);
 /// For the types that the end of codec.cpp lists. The encoding starts with its storage version.
 template <class Stored>
 std::string encode(const Stored& value);
+
+template <class Stored>
+u32 storage_version_of(const Stored& value) {
+  return u8(encode(value).front());
+}
 
 /// Throws a Violation that says whether the bytes are damaged or of another version.
 template <class Stored>

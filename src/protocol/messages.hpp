@@ -303,6 +303,9 @@ struct RebuildMeans {
   std::vector<Incarnation> passed_over;
 };
 
+/// What a worker without a shard, which could hold these tiles, has for a replay: the room of both their copies.
+constexpr u64 idle_room_bytes(u64 tile_bytes, bool is_uploading) { return is_uploading ? tile_bytes : 2 * tile_bytes; }
+
 /// To every coordinator, four times a second, and to the leader at once when there is news.
 struct WorkerHeartbeat {
   Member member;
@@ -474,6 +477,7 @@ struct RebuildOrder {
   Generation generation{};
   /// A worker obeys once it has the log this far.
   LogIndex entry{};
+  /// That of the checkpoint under way, if the replayed shards have stored their parts of it.
   Tick saved_tick = kNoTick;
   Tick last_tick = kNoTick;
   /// The last tick that is sealed. It is set once the replay of `last_tick` has proved right.
@@ -485,9 +489,11 @@ struct RebuildOrder {
   std::vector<CrewMember> crew;
   /// The first key of each window, ascending from 0. The members take the windows in turn. Some may be empty.
   std::vector<TileKey> windows;
-  /// Only for a member of the crew that has no shard, and so no log: those after `saved_tick`, through `last_tick`.
+  /// Only for a member of the crew whose log does not go back so far: those after `saved_tick`, through `last_tick`.
   std::vector<PastTable> tables;
 
+  /// Nothing is lost. The crew replays the whole grid as one shard, by `tables` alone, and only reports its summary.
+  bool is_check() const { return lost.empty(); }
   bool replays(ShardId shard) const { return std::ranges::binary_search(replayed, shard); }
   /// The rest only send their logs, and step on.
   bool has_in_crew(WorkerId worker) const { return std::ranges::count(crew, worker, &CrewMember::id) > 0; }
@@ -536,11 +542,15 @@ struct RebuildProgress {
   Tick replaying = kNoTick;
   Duration loading_took{};
   Duration replaying_took{};
+  /// The places of the other members whose exchange it has not heard at all.
+  std::vector<u32> unheard_members;
 };
 
 struct ReplayChunks {
   RebuildId id;
   LoadOrder order;
+  /// One for each of its chunks.
+  Ranges ranges;
 };
 
 /// The next part of a stream. If a link breaks, except at its first use, the attempt fails.
@@ -549,6 +559,7 @@ struct ReplayPart {
     log,       ///< from a shard to a member of the crew
     exchange,  ///< between members
     output,    ///< from a member to a survivor, in place of a lost shard's frames
+    pace,      ///< from a member to a shard that has more of its log to send: `through` is the tick that has begun
   };
   /// Some batches that were sent in this tick, to this group or, in an output, by it.
   struct Piece {
@@ -614,8 +625,13 @@ struct StoreHeartbeat {
   std::vector<ChunkName> unassigned;
   /// How many bytes of chunks this process has taken in, from writers and from other stores.
   u64 taken_bytes = 0;
-  /// As in its last DiskResult.
+  /// As in its last DiskResult. The first is as large as can be while files may be about to go.
   u64 free_bytes = std::numeric_limits<u64>::max();
+  u64 last_free_bytes = std::numeric_limits<u64>::max();
+  std::optional<Duration> wall_time;  ///< as in a WorkerHeartbeat
+  /// As in a GatewayHeartbeat, since the gateways may restart together with the leader.
+  Tick saved_tick = kNoTick;
+  Duration saved_age{};
 };
 
 /// Asks a store for a heartbeat at once. Any other may have been on its way since before the leader was cut off.
@@ -660,6 +676,9 @@ struct Witness {
   bool is_current = false;
   /// Of the log up to `position`. The store syncs these first.
   Essentials essentials;
+  /// The tick that clients are told is saved, and the highest that has a record.
+  Tick saved_tick = kNoTick;
+  Tick recorded_tick = kNoTick;
 };
 
 /// To the sender of a Witness, for a piece of its essentials. There is no answer if it no longer has that.
@@ -1103,6 +1122,12 @@ struct QueryPart {
   Bytes rows;  ///< with `failed`: the text of what the model threw
 };
 
+/// From a gateway that cannot reach an owner, to a store, which asks in its place and passes the answer back.
+struct RelayedQuery {
+  Address owner;
+  Query query;
+};
+
 // ---- Supervisors ----
 
 /// To every coordinator, from a role whose supervisor must learn of the end even if no gateway can tell it.
@@ -1120,7 +1145,7 @@ using MessageVariant =
                  ReplayChunks, ReplayPart, Query, QueryPart, Ping, Relay, Probe, PageRequest, PageReply, CannotLead,
                  AskEnding, Ending, RollCall, TickFinished, FrameRequest, HeadWritten, ToAggregator, HeartbeatBatch,
                  BatchReply, FromAggregator, PartRequest, HeartbeatRequest, PieceRequest, PieceReply, Greeting, Parcel,
-                 PathProbe>;
+                 PathProbe, RelayedQuery>;
 
 /// Its copy, move and destructor are out of line, since each is code for every alternative, which took half of the time
 /// to compile a file that sends one message.

@@ -124,6 +124,14 @@ def test_a_folder_of_up_opens_and_goes_on(folder, up, tmp_path, archive):
     assert_sound("--dir", run)
 
 
+@frozen("wildfire_new_weather-up-stopped", formats="14")
+def test_a_rescue_from_stores_that_kept_no_hashes_of_bodies_asks_etcd(tmp_path, archive):
+    thaw(archive, tmp_path)
+    for source in "--dir", "--stores":
+        assert tickgrid("snapshot", source, tmp_path / "run", "--out", tmp_path / source).returncode == 0
+    assert (tmp_path / "--stores/manifest").read_bytes() == (tmp_path / "--dir/manifest").read_bytes()
+
+
 @frozen("wildfire_amended-up-stopped", formats="14")
 def test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so(tmp_path, archive):
     thaw(archive, tmp_path)
@@ -135,6 +143,14 @@ def test_a_rescue_from_stores_that_kept_no_refusals_asks_etcd_or_says_so(tmp_pat
     assert rescue.returncode == 1 and "kept the refused keys and the pause in etcd alone" in rescue.stderr
     index = json.loads((tmp_path / "rescued/snapshot.json").read_text())
     assert index["has_every_input"] and not index["complete"]
+
+
+@pytest.mark.parametrize("source", ["--dir", "--stores"])
+def test_a_rescue_hands_on_no_tick_that_an_old_alarm_doubts(tmp_path, source):
+    told = thaw(ROOT / "tests/frozen/alarmed-in-format-14.tar.xz", tmp_path)
+    rescue = tickgrid("snapshot", source, tmp_path / "run", "--out", tmp_path / "rescued")
+    assert rescue.returncode == 0, rescue.stderr
+    assert (json.loads((tmp_path / "rescued/snapshot.json").read_text())["tick"] or 0) < told["first_in_doubt"]
 
 
 @frozen("hotspot-up-killed", formats="10")

@@ -10,7 +10,7 @@ from test_map_forecasts import BREAK, at_rest, computed
 pytestmark = pytest.mark.usefixtures("own_cache")
 
 
-@pytest.mark.parametrize("case", ["tried_lines", "too_late", "cancelled", "phone"])
+@pytest.mark.parametrize("case", ["tried_lines", "too_late", "from_the_present", "cancelled", "phone"])
 def test_a_what_if_is_never_taken_for_the_run(up, tmp_path, case):
     visit(at_rest(up, tmp_path), "what_ifs.cjs", case, state="finished")
 
@@ -21,6 +21,13 @@ def test_a_what_if_that_begins_after_the_forecasts_end_is_refused(up, tmp_path):
     assert late["state"] == "failed" and "begins after the forecast ends" in late["reason"]
     partly = computed(gateway, dict(hours=0.1, inputs=[BREAK | {"tick": 15}, BREAK | {"tick": 16}]))
     assert partly["state"] == "done" and "warning: the forecast ends before 1 of the added inputs" in partly["warnings"]
+
+
+def test_no_forecast_is_ordered_from_a_gateway_that_hears_no_leader(up, tmp_path):
+    cluster = up(grass_fire(tmp_path, 100_000, tick_s=10), 1, gateways=2)
+    cluster.await_tick(0)
+    cluster.gateway.post("/v1/pause")
+    visit(cluster, "what_ifs.cjs", "cut_off", state="halted")
 
 
 def test_a_forecast_that_the_run_has_passed_says_so(up, tmp_path):

@@ -92,7 +92,7 @@ class Files:
         subprocess.run(["gdalinfo", "-stats", self.folder / "wind.grib2"], capture_output=True, check=True)
         return self.grib(self.wind(OTHER_WIND, hour=11), self.wind())
 
-    def netcdf(self, hours=(11, 12, 13), labels={}, clock={}, bounds=None, lead=None, system=SPHERE):
+    def netcdf(self, hours=(11, 12, 13), labels={}, clock={}, bounds=None, lead=None, system=SPHERE, t="time"):
         x, y, _ = self.at(system)
         with netCDF4.Dataset(self.folder / "wind.nc", "w") as file:
 
@@ -100,18 +100,18 @@ class Files:
                 file.createVariable(name, "f8", axes).setncatts(its_labels)
                 file[name][...] = values
 
-            for name, size in dict(time=3, y=3, x=3, two=2).items():
+            for name, size in {t: 3, "y": 3, "x": 3, "two": 2}.items():
                 file.createDimension(name, size)
             clock = clock | (dict(bounds="time_bnds") if bounds else {})
-            variable("time", "time", hours, units="hours since 2024-08-01", **clock)
+            variable(t, t, hours, units="hours since 2024-08-01", **clock)
             for axis, middle, name, side in [("y", y, "latitude", "north"), ("x", x, "longitude", "east")]:
                 names = dict(standard_name=f"grid_{name}", units="degrees")
                 names = names if system == ROTATED else dict(standard_name=name, units=f"degrees_{side}")
                 variable(axis, axis, middle + np.arange(-1, 2) / 4, axis=axis.upper(), **names)
             if bounds:
-                variable("time_bnds", ("time", "two"), np.add.outer(hours, bounds))
+                variable("time_bnds", (t, "two"), np.add.outer(hours, bounds))
             if lead:
-                variable("step", ("time",) if np.ndim(lead) else (), lead, units="hours")
+                variable("step", (t,) if np.ndim(lead) else (), lead, units="hours")
                 labels = labels | dict(coordinates="step")
             if system == ROTATED:
                 pole = dict(grid_north_pole_latitude=31.758, grid_north_pole_longitude=87.597, earth_radius=6371229.0)
@@ -119,7 +119,7 @@ class Files:
                 labels = labels | dict(grid_mapping="pole")
             for name, code, *values in zip(("u10", "v10"), "xy", OTHER_WIND, self.along(system), OTHER_WIND):
                 own = dict(units="m s-1", standard_name=f"{code}_wind") | labels
-                variable(name, ("time", "y", "x"), np.reshape(values, (3, 1, 1)) * np.ones((3, 3)), **own)
+                variable(name, (t, "y", "x"), np.reshape(values, (3, 1, 1)) * np.ones((3, 3)), **own)
         return dict(wind="wind.nc")
 
     def means(self, axes=("time", "two"), first_hour=11, **labels):
@@ -128,6 +128,12 @@ class Files:
             ends = first_hour + np.add.outer(range(3), range(2))
             file.createVariable("ends", "f8", axes).setncatts(labels)
             file["ends"][...] = ends if axes[0] == "time" else ends.T[::-1]
+        return weather
+
+    def with_bare_lead(self, labels={}):
+        weather = self.netcdf((9, 10, 11), labels)
+        with netCDF4.Dataset(self.folder / "wind.nc", "a") as file:
+            file.createVariable("step", "f8", ())[...] = 2
         return weather
 
     def geotiff(self, *names, tags={}, **keys):
@@ -150,6 +156,9 @@ READ = {
     ),
     "means dated by their ends": lambda f: f.netcdf((12, 13, 14), MEAN, bounds=(-1, 0)),
     "means dated by their middles": lambda f: f.netcdf((11.5, 12.5, 13.5), MEAN, bounds=(-0.5, 0.5)),
+    "means over an axis of any name": lambda f: f.netcdf(
+        (12, 13, 14), dict(cell_methods="t: mean"), bounds=(-1, 0), t="t"
+    ),
     "bounds in units of their own": lambda f: f.means(first_hour=0, units="hours since 2024-08-01 11:00"),
     "bounds with their axes swapped": lambda f: f.means(("two", "time")),
     "moments with bounds": lambda f: f.netcdf(labels=dict(cell_methods="time: point"), bounds=(-1, 0)),
@@ -166,10 +175,18 @@ READ = {
     "a stale index": lambda f: f.grib(f.wind(), index="1:0:d=2024080100:REFC:entire atmosphere:anl:\n"),
     "stale statistics": Files.after_yesterdays,
     "times in names": lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC")),
+    "times with a zone": lambda f: f.geotiff(*(f"wind speed 2024-08-01 0{hour}:00-07:00" for hour in (4, 5, 6))),
     "times in tags": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00:00Z")),
     "valid times beside leads": lambda f: f.geotiff(tags=dict(valid_time="2024-08-01T{}:00Z", forecast_hour="6")),
 }
 REFUSED = {
+    '"1722535211" in band 1': lambda f: f.geotiff(*hourly("17225352{}"), band_s=3600),
+    "beside a time that is ignored": lambda f: f.geotiff(
+        *hourly("2024-08-01T{}:00Z"), tags=dict(DATE="2024-07-31"), ignore_labels=["DATE=2024-07-31"], band_s=3600
+    ),
+    '"forecast_hour" in band 1': lambda f: f.netcdf((9, 10, 11), dict(forecast_hour=2)),
+    '"step" in band 1': Files.with_bare_lead,
+    "so its time may be that of issue": lambda f: f.with_bare_lead(dict(coordinates="step")),
     "does not say over which period": lambda f: f.netcdf(labels=MEAN),
     "its times may be those of issue": lambda f: f.netcdf((9, 10, 11), lead=2),
     "which way its components point": lambda f: f.netcdf(labels=dict(standard_name="unknown"), system=ROTATED),
@@ -177,6 +194,14 @@ REFUSED = {
     "has another north": lambda f: f.grib(f.message(UGRD, 6, True), f.message(VGRD, 0)),
     "messages on different grids": lambda f: f.grib(f.wind(hour=11), f.wind(east_m=9000)),
     '"wind speed 2024-08-01 11:00" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00"), band_s=3600),
+    "may be a period": lambda f: f.geotiff(*(f"wind speed 2024-08-01 {n}:00-{n + 1}:00" for n in (11, 12, 13))),
+    '12:00:00" in band 1': lambda f: f.geotiff(*(f"wind 2024-08-01 {n}:00:00-{n + 1}:00:00" for n in (11, 12, 13))),
+    '11:00 UTC +2" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00 UTC +2")),
+    '11:00Z T+6" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00Z T+6")),
+    '11:00Z_006" in band 1': lambda f: f.geotiff(*hourly("wind speed 2024-08-01 {}:00Z_006")),
+    '"hour=11" in band 1': lambda f: f.geotiff(tags=dict(day="1", hour="{}"), band_s=3600),
+    '"valid_end_time=': lambda f: f.geotiff(tags=dict(valid_end_time="2024-08-01T{}:00Z")),
+    '"fxx=6" in band 1': lambda f: f.geotiff(tags=dict(time="2024-08-01T{}:00Z", fxx="6")),
     '"wind speed 1 Aug 11" in band 1': lambda f: f.geotiff(*hourly("wind speed 1 Aug {}"), band_s=3600),
     '"forecast_hour=11" in band 1': lambda f: f.geotiff(tags=dict(forecast_hour="{}"), band_s=3600),
     '"forecast_hour=6" in band 1': lambda f: f.geotiff(tags=dict(forecast_date="2024-08-01T{}:00Z", forecast_hour="6")),
@@ -210,3 +235,29 @@ def test_new_rasters_are_brought_to_the_runs_height(tmp_path, height):
     at_20_ft = files.geotiff(*hourly("20 ft wind speed 2024-08-01T{}:00Z"))
     [got] = files.on_both_routes(files.grib(files.wind()) if height == "20ft" else at_20_ft, wind_height=height)
     assert is_the_west_winds(files, got)
+
+
+def named(files, name):
+    files.land.write(name, np.full((9, 10), 6 / 1.15), plot_m=480)
+    return dict(wind_m_s=name, wind_from_deg="W")
+
+
+@pytest.mark.parametrize("name", ["speed_20240801_18.tif", "pine_08-01-2024_1800_vel.tif", "1Aug2024.tif", "t18z.tif"])
+def test_a_time_that_is_only_in_a_rasters_name_is_refused(tmp_path, name):
+    files = Files(tmp_path)
+    as_news, in_scenario = files.on_both_routes(named(files, name))
+    assert "has a time only in its name" in as_news and "first_band_s" in as_news
+    assert "has a time only in its name" in in_scenario and f'ignore_labels = ["{name}"]' in in_scenario
+
+
+@pytest.mark.parametrize("key", ["first_band_s", "from_s"])
+def test_new_weather_with_a_time_in_its_name_is_read_once_it_is_timed(tmp_path, key):
+    files = Files(tmp_path)
+    assert is_the_west_winds(files, next(files.on_both_routes(named(files, "speed_20240801_12.tif") | {key: 0})))
+
+
+@pytest.mark.parametrize("name, ignored", [("speed_20240801.tif",) * 2, ("marshall_10_v2_f100.tif", "other")])
+def test_a_name_that_is_ignored_or_has_no_time_is_passed_over(tmp_path, name, ignored):
+    files = Files(tmp_path)
+    for got in files.on_both_routes(named(files, name) | dict(ignore_labels=[ignored])):
+        assert is_the_west_winds(files, got)

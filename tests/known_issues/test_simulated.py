@@ -46,26 +46,22 @@ def test_large_shards_keep_the_limits_of_time(program, scenario):
         assert_passes(program, scenario, seed)
 
 
+@pytest.mark.xfail(shows="the crew waits for a link", strict=False, reason="K24: only members greet each other")
+def test_a_cut_between_the_crew_and_another_survivor_is_soon_noticed():
+    assert_passes("rebuild_tests", "APathBetweenTheCrewAndAnotherSurvivorIsSoonFound", 1)
+
+
 @pytest.mark.xfail(shows=r"\(gap_ms\)", strict=True, reason="the fault is told from a stall only by waiting")
 @pytest.mark.parametrize(
     "program, scenario",
     [
         ("scenario_tests", "BothPathsBetweenTwoPairsAreCutWithoutALateTick"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasCut1TickAgoIsSoonFound"),
-        ("rebuild_tests", "APathWithinTheCrewThatWasCut70TicksAgoIsSoonFound"),
     ],
 )
 def test_a_cut_path_is_soon_noticed(program, scenario):
     """A link that has been stalled for long may happen to break just as it is needed."""
     for seed in 1, 2, 3:
         assert_passes(program, scenario, seed)
-
-
-@pytest.mark.xfail(shows=r"\(gap_ms\)", strict=False, reason="likewise, but at these ages only with some seeds")
-@pytest.mark.parametrize("ticks, seeds", [(20, [1, 2, 3]), (40, [1, 2, 3, 5])], ids=["20", "40"])
-def test_an_older_cut_is_soon_noticed_whatever_the_seed(ticks, seeds):
-    for seed in seeds:
-        assert_passes("rebuild_tests", f"APathWithinTheCrewThatWasCut{ticks}TicksAgoIsSoonFound", seed)
 
 
 @pytest.mark.xfail(
@@ -85,13 +81,6 @@ def test_a_quick_rebuild_leaves_most_of_a_long_reserve() -> None:
 @pytest.mark.xfail(shows="alone_ms", strict=True, reason="the gateway's pause ignores the time to send an answer")
 def test_a_reader_of_large_windows_leaves_an_unpaced_run_most_of_its_speed():
     assert_passes("scenario_tests", "AReaderOfLargeWindowsLeavesAnUnpacedRunMostOfItsSpeed", 1)
-
-
-@pytest.mark.xfail(
-    shows="sealed ticks have run out", strict=True, reason="a new leader first gives its model every input"
-)
-def test_losing_the_leader_of_a_run_with_many_inputs_delays_no_tick():
-    assert_passes("scenario_tests", "LosingTheLeaderOfARunWithManyInputsDelaysNoTick", 1)
 
 
 @pytest.mark.xfail(shows=r"gap_ms", strict=False, reason="a slice of a sparse patch ships more than was planned")
@@ -126,13 +115,6 @@ def test_a_starved_worker_is_named_on_a_busy_host():
 )
 def test_a_store_behind_a_slow_and_lossy_link_has_its_copies_within_a_minute():
     assert_passes("scenario_tests", "ALossyLinkCarriesAStoresCopiesWithinAMinute", 1)
-
-
-@pytest.mark.xfail(
-    shows="Value of: checkpoint_survives_its_leader", strict=True, reason="a rebuild voids the checkpoint's order"
-)
-def test_a_checkpoint_survives_its_leader_though_a_worker_stalls():
-    assert_passes("rebuild_tests", "ACheckpointSurvivesItsLeaderThoughAWorkerStalls", 1)
 
 
 @pytest.mark.xfail(
@@ -185,7 +167,7 @@ def test_a_repair_leaves_a_slow_source_in_time():
 
 
 @pytest.mark.xfail(shows="FAILED: progress", strict=False, reason="the run waits for its operator")
-@pytest.mark.parametrize("options", ["910005015 --rebuilds --routed", "911000071 --routed"])
+@pytest.mark.parametrize("options", ["911000071 --routed"])
 def test_a_run_goes_on_after_half_of_its_stores_have_gone(options):
     """A change to the protocol gives these seeds other stories."""
     command = [Path(TICKGRID).with_name("simulate"), "--replay", *options.split()]
@@ -229,9 +211,9 @@ def test_a_worker_that_is_cut_off_for_a_while_costs_no_rollback():
     assert_passes("scenario_tests", "AWorkerThatIsCutOffForFifteenSecondsCostsNoRollback", 1)
 
 
-@pytest.mark.xfail(shows="the live input is late", strict=True, reason="its trial adds every planned input again")
+@pytest.mark.xfail(shows="the live input is late", strict=True, reason="its trial adds each of those again")
 def test_planned_inputs_do_not_delay_a_live_one():
-    assert_passes("scenario_tests", "PlannedInputsDoNotDelayALiveOne", 1)
+    assert_passes("scenario_tests", "PlannedInputsThatDoNotCommuteDoNotDelayALiveOne", 1)
 
 
 @pytest.mark.xfail(shows="the replacement is displaced", strict=True, reason="no one process has links from both")

@@ -50,6 +50,7 @@ else()
   add_test(NAME simulation_6014022 COMMAND simulate --first 6014022 --seeds 1)
   add_test(NAME simulation_with_rebuilds_8000158 COMMAND simulate --first 8000158 --seeds 1 --rebuilds --large-inputs)
   add_test(NAME simulation_with_rebuilds_920004368 COMMAND simulate --first 920004368 --seeds 1 --rebuilds)
+  add_test(NAME simulation_with_rebuilds_910005015 COMMAND simulate --first 910005015 --seeds 1 --rebuilds --routed)
   foreach(seed 219 342 495)
     add_test(NAME simulation_with_large_inputs_${seed} COMMAND simulate --first ${seed} --seeds 1 --large-inputs)
   endforeach()
@@ -89,10 +90,16 @@ endif()
 add_custom_target(test_a_thousand_machines scenario_tests --gtest_filter=AThousandMachines.* USES_TERMINAL VERBATIM)
 
 # Lost shards that are rebuilt.
-add_executable(rebuild_tests scenarios/rebuild_test.cpp)
+add_executable(rebuild_tests scenarios/rebuild_test.cpp scenarios/rebuild_limits_test.cpp
+                             scenarios/rebuild_speed_test.cpp)
 target_link_libraries(rebuild_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 if(NOT TICKGRID_SANITIZE)
   gtest_discover_tests(rebuild_tests TEST_FILTER "-KnownIssue.*" DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
+  # At some ages, a cut path has shown only with these seeds.
+  foreach(seed 2 3 5)
+    gtest_discover_tests(rebuild_tests TEST_PREFIX seed${seed}. TEST_FILTER "*.APathWithinTheCrewThatWasCut*"
+                         DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000 ENVIRONMENT TICKGRID_SEED=${seed})
+  endforeach()
 endif()
 
 # Periods from 10 ms to a minute.
@@ -105,7 +112,7 @@ endif()
 # Stores that are lost, removed or unreadable, in a run that rests.
 add_executable(custody_tests scenarios/custody_test.cpp scenarios/cold_start_test.cpp
                              scenarios/lost_founding_test.cpp scenarios/saved_copies_test.cpp
-                             scenarios/dispute_test.cpp)
+                             scenarios/dispute_test.cpp scenarios/full_disks_test.cpp)
 target_link_libraries(custody_tests PRIVATE simulated_cluster GTest::gmock GTest::gtest_main)
 gtest_discover_tests(custody_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 3000)
 

@@ -49,8 +49,11 @@ bool stands_still(const Column& rain) {
 std::vector<double> since_last(Column rain) { return std::move(rain.mm); }
 
 std::vector<double> in_last_hour(Column rain) {
-  for (std::size_t row = 1; row < rain.mm.size(); ++row)
-    rain.mm[row] *= std::min(1.0, (rain.times_s[row] - rain.times_s[row - 1]) / kHour_s);
+  // The first line tells of no longer a time than the next does.
+  for (std::size_t row = 0; row < rain.mm.size() && rain.mm.size() > 1; ++row) {
+    const std::size_t end = std::max<std::size_t>(row, 1);
+    rain.mm[row] *= std::min(1.0, (rain.times_s[end] - rain.times_s[end - 1]) / kHour_s);
+  }
   return std::move(rain.mm);
 }
 
@@ -162,6 +165,19 @@ void refuse_deluge(const Column& fallen) {
   }
 }
 
+/// A total that has changed may have caught rain, have been reset, or be another gauge's.
+void go_on_from(const Rain& known, Rain& first, const Column& total) {
+  constexpr double kRounding_mm = 0.15;
+  const double first_mm = first.total_mm.value();
+  if (first_mm == 0) return;
+  first.mm = known.mm;
+  if (std::abs(first_mm - known.total_mm.value_or(first_mm)) < kRounding_mm) return;
+  total.doubt(total.station.place(0, total.heading) +
+              " is not the total that the run has for that time, so the rain before it is not known; begin with a "
+              "line that the run has, or give the rain since the line before, as rain_since_last_" +
+              total.unit);
+}
+
 struct Gauge {
   const char* name;
   std::vector<double> (*fallen_mm)(Column);
@@ -205,8 +221,9 @@ std::string not_understood(const std::string& heading) {
 
 }  // namespace
 
-std::vector<double> read_rain_mm(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
-                                 const Doubt& doubt) {
+std::vector<Rain> read_rain(const Csv& station, std::span<const double> times_s, std::optional<double> reset_s,
+                            const Rain& known, const Doubt& doubt) {
+  std::vector<Rain> rain(station.rows());
   for (const Gauge& gauge : kGauges) {
     for (const std::string unit : {"in", "mm"}) {
       Column column{station, gauge.name + unit, unit, times_s, reset_s, doubt, {}};
@@ -216,16 +233,19 @@ std::vector<double> read_rain_mm(const Csv& station, std::span<const double> tim
         const double depth = is_trace ? 0 : station.number_within(row, column.heading, 0, kWettestYear_mm);
         column.mm.push_back((unit == "in" ? 25.4 : 1) * depth);
       }
-      column.mm = gauge.fallen_mm(column);
+      const std::vector<double> written_mm = std::exchange(column.mm, gauge.fallen_mm(column));
       refuse_deluge(column);
-      return std::move(column.mm);
+      for (std::size_t row = 0; row < rain.size(); ++row)
+        rain[row] = {column.mm[row], gauge.fallen_mm == so_far ? std::optional(written_mm[row]) : std::nullopt};
+      if (gauge.fallen_mm == so_far) go_on_from(known, rain.front(), column);
+      return rain;
     }
   }
   for (const std::string& heading : station.headings()) {
     if (may_be_rain(heading) && !is_blank(station, heading)) throw UserError(not_understood(heading));
     if (is_like_rain(station, heading) && !is_blank(station, heading)) doubt(not_understood(heading));
   }
-  return std::vector<double>(station.rows());
+  return rain;
 }
 
 }  // namespace tickgrid::models::fire

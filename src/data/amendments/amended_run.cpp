@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "data/start.hpp"
+#include "grid/model/weather.hpp"
 #include "os/build.hpp"
 #include "os/forked_call.hpp"
 #include "protocol/coordinator/commands/vetting.hpp"
@@ -29,6 +30,8 @@ InputOrder amended_inputs(const Scenario& scenario, const protocol::Excerpt& run
   }
   const cluster::StartArguments arguments{.inputs = amendment.name_of_added, .inputs_text = amendment.added};
   add_further_inputs(scenario, arguments, acceptance, kNoTick, {}, order);
+  if (acceptance == Acceptance::offered)
+    grid::require_weather_to_stand(*scenario.kernel, run.inputs, *scenario.kernel, order.inputs());
   return order;
 }
 
@@ -38,12 +41,14 @@ void require_one_model(const protocol::Excerpt& excerpt, Tick past) {
     throw UserError(fmt::format("the run is computed by build {}; amend it with that, or upgrade it first",
                                 excerpt.builds.back().id));
   }
-  for (const protocol::Build& build : excerpt.builds) {
-    if (build.basis != protocol::Build::Basis::forced || build.first_tick <= past + 1) continue;
+  // The last has computed all the later ticks, even if an earlier one began after it.
+  const auto forced = std::ranges::find(excerpt.builds.rbegin(), excerpt.builds.rend(), protocol::Build::Basis::forced,
+                                        &protocol::Build::basis);
+  if (forced != excerpt.builds.rend() && forced->first_tick > past + 1) {
     throw UserError(
         fmt::format("the replay would begin before tick {}, from which the run was forced to go on with another "
                     "model; send the correction as a live input",
-                    build.first_tick));
+                    forced->first_tick));
   }
 }
 
@@ -60,6 +65,11 @@ Fork find_fork(RunSource& source, const protocol::Excerpt& run, const InputOrder
   if (!first_changed) throw UserError("the amendment changes nothing: the run has just those inputs already");
   Fork fork{*first_changed, *first_changed > 0 ? source.excerpt(*first_changed - 1).checkpoint : std::nullopt};
   require_one_model(run, fork.tick());
+  // Clients may hold ticks that an alarm has withdrawn, and the new run's builds will not tell of those after the fork.
+  for (const protocol::Build& build : run.builds) {
+    if (build.basis == protocol::Build::Basis::recomputed && build.first_tick > fork.tick())
+      fork.first_changed_tick = std::min(fork.first_changed_tick, build.first_tick);
+  }
   return fork;
 }
 

@@ -34,8 +34,6 @@ constexpr Duration kWritePatience = 2s;
 /// The members of a new cluster start this far apart. If they started together, each would wait a second for an answer
 /// from another that is not serving yet.
 constexpr Duration kBootstrapStagger = 80ms;
-/// So many of the copies that were set aside last are kept, even if they hold nothing that the others lack.
-constexpr std::size_t kSpareCopies = 3;
 /// The term of the entries that a founder writes before any election.
 constexpr u64 kFoundingTerm = 1;
 
@@ -221,14 +219,9 @@ class EtcdService final : public supervisor::Service {
     log_ = log;
   }
 
-  /// etcd skips every entry that its database claims to have applied. With a false claim it would vote and lead, serve
-  /// nobody, and send that database to any member that is behind. A sound one is never ahead of its log.
   void check_database(const WalSummary& log) {
-    const u64 applied = disk_.applied_index();
-    const bool is_false = log.damage.empty() && applied > log.position.index;
-    if (has_false_database_.exchange(is_false) || !is_false) return;
-    report(fmt::format("has a damaged database, which claims to have applied entry {} though its log ends at {}",
-                       applied, log.position.index));
+    const std::string damage = disk_.find_silent_damage(log);
+    if (!has_false_database_.exchange(!damage.empty()) && !damage.empty()) report("has a damaged database, " + damage);
   }
 
   /// Throws until the log has been checked, so that the others are told nothing rather than something wrong.
@@ -449,8 +442,7 @@ class EtcdService final : public supervisor::Service {
 
   /// One that has entries which this other log lacks stays, however old it is.
   void discard_old_copies(const MemberStatus& holder) const {
-    const std::vector<Path> copies = disk_.copies();
-    for (const Path& copy : copies | std::views::drop(kSpareCopies)) {
+    for (const Path& copy : disk_.surplus_copies()) {
       try {
         if (is_known_to_hold(holder, EtcdDisk::read_log_of_copy(copy))) disk_.discard(copy);
       } catch (const std::exception&) {

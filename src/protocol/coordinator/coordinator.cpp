@@ -21,7 +21,7 @@ class Coordinator final : public StateMachine {
       : scenario_(std::move(scenario)),
         options_(std::move(options)),
         etcd_(options_.etcd_members, effects_),
-        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, detector_, etcd_, effects_) {}
+        role_(std::in_place_type<Standby>, options_, scenario_.fingerprint, detector_, etcd_, effects_, patience_) {}
 
   void handle(Instant now, Event event) override {
     detector_.pass_time(now);
@@ -40,9 +40,11 @@ class Coordinator final : public StateMachine {
                      if (const auto result = etcd_.handle(std::move(answer))) settle(now, *result);
                    },
                    [&](JobOutput& output) {
+                     follower_.handle(output);
                      if (leader != nullptr) leader->handle(now, output);
                    },
                    [&](JobDone& done) {
+                     follower_.handle(done);
                      if (leader != nullptr) leader->handle(now, done);
                    },
                    [&](Terminate&) { effects_.exit = true; },
@@ -63,6 +65,8 @@ class Coordinator final : public StateMachine {
       wall_clock_.read(now, options_, detector_);
     }
     const Instant next = std::visit([&](auto& role) { return role.advance(now); }, role_);
+    if (const auto* standby = std::get_if<Standby>(&role_); standby != nullptr && standby->log())
+      follower_.follow(*standby->log());
     downlink_.flush(now);
     // The failure detector takes a long gap between calls for a freeze.
     return std::min({now + kHeartbeatInterval, next, etcd_.next_call()});
@@ -162,19 +166,21 @@ class Coordinator final : public StateMachine {
     if (auto* leader = std::get_if<Leader>(&role_)) {
       if (leader->handle(now, result)) return;
       effects_.warn("deposed", "a later term has begun");
-      role_.emplace<Standby>(options_, scenario_.fingerprint, detector_, etcd_, effects_, led_);
+      patience_.note_deposition(now);
+      role_.emplace<Standby>(options_, scenario_.fingerprint, detector_, etcd_, effects_, patience_, led_);
     } else if (std::optional<StoredLog> log = std::get<Standby>(role_).handle(now, result)) {
       effects_.info("leading",
                     fmt::format("term {}, from entry {}", raw(log->term()), raw(log->state().position().index)));
       detector_.belong_to(log->run());
       led_ = log->term();
+      patience_.note_lead(now);
       // The leader reports etcd's damaged members. Looking for them can wait until the first ticks are sealed.
       // Copies of a large log could fill its link for so long that it would be deposed.
       if (log->head().log_bytes <= kMostQuorumReadBytes)
         check_etcd_at_ = now + takeover_timing(options_.replicas, options_.period).lookahead;
       LeaderContext context{options_, scenario_, detector_, etcd_, downlink_, effects_, std::move(*log)};
       context.wall_clock = wall_clock_;
-      role_.emplace<Leader>(std::move(context), now);
+      role_.emplace<Leader>(std::move(context), follower_, now);
     }
   }
 
@@ -183,7 +189,9 @@ class Coordinator final : public StateMachine {
   FailureDetector detector_;
   EtcdQuorum etcd_;
   std::optional<Term> led_;
+  TakeoverPatience patience_;
   Downlink downlink_{options_, detector_, effects_};
+  ModelFollower follower_{scenario_.kernel, effects_};
   std::variant<Standby, Leader> role_;
   Instant check_etcd_at_ = kNever;
   /// It is read in either role, so that a new leader knows what the clocks have shown before its term.

@@ -11,6 +11,7 @@
 #include "protocol/coordinator/health/replica_monitor.hpp"
 #include "protocol/coordinator/recovery/recovery.hpp"
 #include "protocol/coordinator/recovery/rollback_limit.hpp"
+#include "protocol/coordinator/recovery/save_check.hpp"
 #include "protocol/coordinator/ticks/log_broadcaster.hpp"
 
 namespace tickgrid::protocol {
@@ -19,7 +20,7 @@ namespace tickgrid::protocol {
 /// (draft), and when etcd has that entry it tells them and everybody else (committed).
 class Leader {
  public:
-  Leader(LeaderContext context, Instant now);
+  Leader(LeaderContext context, ModelFollower& follower, Instant now);
   Leader(const Leader&) = delete;
 
   /// The failure detector has already seen any heartbeat that is passed here.
@@ -96,11 +97,14 @@ class Leader {
   void call_roll(Instant now);
   void follow_rebuild(Instant now);
   void update_unreached_helpers(Instant now);
+  void check_save(Instant now);
   /// The first alarm keeps its text. A later one can only widen the doubt.
   void raise(Alarm alarm);
 
   void write(Instant now);
   void draft(Instant now, Entry& entry);
+  /// Until the upgrade, the run's own build must be able to go on.
+  void leave_out_unreadable(Entry& entry) const;
   void close_generation();
   void draft_ticks(Instant now, Entry& entry);
   void committed(Instant now, const Entry& entry);
@@ -127,6 +131,7 @@ class Leader {
   void accept(Instant now, const Address& gateway, const Command& command);
   void serve_requests(Instant now);
   void answer_again(const Address& gateway);
+  bool owes_word_on_saved_tick() const;
   std::optional<CommandReply> serve(Instant now, u64 number, Request& request);
   /// The tick that a pause or a stop is answered with. Nothing while it is too soon to say.
   std::optional<Tick> tick_to_name(Instant now, const Request& request) const;
@@ -148,7 +153,7 @@ class Leader {
   /// Whether every worker is leaving, and so many stores that the run cannot go on. It then comes to rest, until
   /// enough stores stay, or one of its own workers turns out to. A worker that joins changes nothing.
   bool is_cluster_leaving() const;
-  void note_departure();
+  void note_departure(Entry& entry);
   /// The run takes no new input meanwhile.
   bool is_ending() const;
   /// Whether published ticks must stay unsaved, so that it is of no use to wait for them.
@@ -160,7 +165,11 @@ class Leader {
   bool may_cluster_leave() const;
   Ending::Leavers leavers() const;
   Ending::Kind kind_of_ending(Instant now) const;
+  /// Whether an end that has been declared only seems not to hold, because a save or a stop has the stores read the
+  /// saved tick again. A machine that looked only at such times would outlast the others.
+  bool is_end_being_rechecked() const;
   Ending ending(Instant now) const;
+  void note_ending(Instant now);
 
   // leader_forget.cpp
   std::optional<CommandReply> forget(Request& request, const Command::Forget& asked);
@@ -194,10 +203,12 @@ class Leader {
   Protection protection_{context_, context_.quarantine.paths()};
   Sealer sealer_;
   TableCutter cutter_{context_.effects};
-  Rebuilds rebuilds_{context_, context_.quarantine, publisher_, sealer_};
+  Rebuilds rebuilds_{context_, context_.quarantine, publisher_, sealer_,
+                     [this] { return checkpoints_.stored_parts(); }};
   Recovery recovery_;
   RollbackLimit rollback_limit_;
   Checkpoints checkpoints_;
+  SaveCheck save_check_{context_};
   PathWaits path_waits_{context_, checkpoints_};
   Archiver archiver_;
   Founder founder_{context_};
@@ -233,14 +244,14 @@ class Leader {
   u64 awaited_write_ = 0;
   /// What there was to save when the last worker began to leave.
   std::optional<Tick> parting_tick_;
-  /// For as long as the cluster is leaving, from when nobody who stays can have been overlooked.
-  struct Departure {
-    /// The run's own, as opposed to those that have joined since.
-    std::set<WorkerId> workers;
-    /// Everybody has been let go, and may have begun to exit, so no worker can call it off.
-    bool is_final = false;
-  };
-  std::optional<Departure> departure_;
+  /// As it will be once the next entry is in the log.
+  Parting parting_ = context_.metadata().parting;
+  /// That of an earlier leader may also be of an earlier launch.
+  bool is_parting_inherited_ = true;
+  /// As of the last review.
+  Ending declared_ending_;
+  /// While the run awaits its upgrade: the highest storage version that its own build is known to read.
+  u32 readable_version_ = context_.awaits_upgrade() ? storage_version_of(context_.state().image()) : kStorageVersion;
   /// The highest tick that may have been published under an earlier leader, in an earlier generation, or by an earlier
   /// process of a gateway. Nobody may remember that it was.
   Tick published_before_ = std::max(context_.must_reach(), context_.metadata().highest_recorded);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/failure_detector.hpp"
+#include "protocol/coordinator/health/takeover_patience.hpp"
 #include "protocol/log/etcd_quorum.hpp"
 #include "protocol/log/stored_log.hpp"
 #include "protocol/roles.hpp"
@@ -17,8 +18,14 @@ void tell_standbys(const CoordinatorOptions& options, const StoredLog& log, Stor
 class Standby {
  public:
   Standby(const CoordinatorOptions& options, u64 scenario, const FailureDetector& detector, EtcdQuorum& etcd,
-          Effects& effects, std::optional<Term> led = std::nullopt)
-      : options_(options), scenario_(scenario), detector_(detector), etcd_(etcd), effects_(effects), led_(led) {}
+          Effects& effects, TakeoverPatience& patience, std::optional<Term> led = std::nullopt)
+      : options_(options),
+        scenario_(scenario),
+        detector_(detector),
+        etcd_(etcd),
+        effects_(effects),
+        patience_(patience),
+        led_(led) {}
 
   Instant advance(Instant now);
   /// Returns the log if this process now leads.
@@ -26,6 +33,8 @@ class Standby {
   /// Takes the leader's word for a poll, which would be a write on every member of etcd. That can only put a poll off:
   /// suspicion and claims rest on what etcd says.
   void handle(Instant now, HeadWritten written);
+  /// Its copy of the log, if it has one.
+  const std::optional<StoredLog>& log() const { return log_; }
   /// Whether etcd is empty, although the run is known to have begun.
   bool refuses_to_begin() const { return refuses_to_begin_; }
 
@@ -62,6 +71,7 @@ class Standby {
   const FailureDetector& detector_;
   EtcdQuorum& etcd_;
   Effects& effects_;
+  TakeoverPatience& patience_;
   /// The last term in which this process led.
   std::optional<Term> led_;
 

@@ -189,6 +189,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const Rehome& move) { rehome(move); },
                  [&](const Retirement& gone) { retire(gone); },
                  [&](const WitnessChange& witnesses) { metadata_.witness_change = witnesses; },
+                 [&](const Parting& parting) { metadata_.parting = parting; },
                  [&](Intent intent) {
                    metadata_.intent = intent;
                    metadata_.promised_rest = kNoTick;
@@ -211,6 +212,7 @@ void RunState::apply(const MetadataChange& change) {
                  [&](const FailedAttempts& failures) { metadata_.failures = failures; },
                  [&](const Founding& founding) { found(founding); },
                  [&](const Retention& retention) { retain(retention); },
+                 [&](FollowsClock follows) { metadata_.follows_clock = follows; },
                  [&](const Expiry& expiry) { drop_kept(expiry.dropped); },
              },
              change);
@@ -231,6 +233,10 @@ void RunState::record(const TickRecord& record) {
 void RunState::take_over(const Build& build) {
   metadata_.builds.push_back(build);
   if (build.forced_at == LogIndex{}) return;
+  if (build.basis == Build::Basis::forced && metadata_.is_amended()) {
+    Tick& first_changed = metadata_.origin.value().superseded.back().first_changed_tick;
+    first_changed = std::min(first_changed, build.first_tick);
+  }
   for (; metadata_.highest_recorded >= build.first_tick; --metadata_.highest_recorded) {
     if (!metadata_.originals.empty()) metadata_.originals.pop_back();
   }
@@ -249,12 +255,15 @@ void RunState::withdraw(Tick first_tick) {
     metadata_.previous.reset();
   }
   std::erase_if(metadata_.kept, [&](const Manifest& kept) { return kept.tick >= first_tick; });
-  // No replay can repeat the ticks that another model has computed.
-  for (const Build& build : metadata_.builds) {
-    if (build.basis == Build::Basis::forced && build.first_tick > saved_tick() + 1) first_tick = saved_tick() + 1;
-  }
-  take_over({metadata_.builds.back().id, std::max(first_tick, metadata_.first_tick()), Build::Basis::recomputed,
-             successor(position_.index)});
+  const auto take_over_from = [&](Tick tick, Build::Basis basis) {
+    take_over({metadata_.builds.back().id, std::max(tick, metadata_.first_tick()), basis, successor(position_.index)});
+  };
+  // No replay can repeat the ticks that another model has computed. They are replaced, though they are not in doubt.
+  const auto forced =
+      std::ranges::find(metadata_.builds.rbegin(), metadata_.builds.rend(), Build::Basis::forced, &Build::basis);
+  if (forced != metadata_.builds.rend() && forced->first_tick > saved_tick() + 1)
+    take_over_from(saved_tick() + 1, Build::Basis::forced);
+  take_over_from(first_tick, Build::Basis::recomputed);
 }
 
 void RunState::stage(const ManifestPart& part) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/input_in_parts.hpp"
 #include "protocol/memory/inputs.hpp"
 
 #include "base/hash.hpp"
@@ -49,6 +50,18 @@ const Copyset& CheckpointOrder::copyset_of(const Member& writer) const {
   }
   // There may be fewer writers than copysets, so each checkpoint begins elsewhere.
   return copysets[(rank + hash_pair(raw(id), 0) % copysets.size()) % copysets.size()];
+}
+
+std::vector<Portion> CheckpointOrder::portions_of(const Member& writer) const {
+  const auto own = std::ranges::equal_range(portions, writer.id, {}, &Portion::writer);
+  if (!own.empty()) return {own.begin(), own.end()};
+  return {{writer.id, u32(&copyset_of(writer) - copysets.data())}};
+}
+
+std::vector<Copyset> CheckpointOrder::copysets_of(const Member& writer) const {
+  std::vector<Copyset> found;
+  for (const Portion& portion : portions_of(writer)) found.push_back(copysets.at(portion.copyset));
+  return found;
 }
 
 const WriterPair* CheckpointOrder::pair_of(WorkerId writer) const {
@@ -125,15 +138,20 @@ void Schedule::apply(const ScheduleChange& change) {
     cutovers_.clear();
     checkpoint_.reset();
     seal_ = {.horizon = next.first_tick, .recorded = next.first_tick - 1};
-    last_disputable_ = settled_ = recorded();
+    last_disputable_ = settled_ = last_unpaired_ = recorded();
   };
   const auto add_input = [&](const Input& input) {
     ensure(input.tick > horizon(), "an input is bound to a sealed tick");
+    if (const std::optional<std::size_t> place = cancelled_place(input.key)) cancel_part(*place, input.json);
     inputs_.push_back(input);
     count_bytes(input);
   };
   const auto seal = [&](const Seal& next) {
     ensure(next.horizon >= horizon() && next.recorded >= recorded(), "the horizon goes back");
+    const auto is_unpaired = [&](const Layout& layout) {
+      return layout.first_tick <= next.recorded && !std::ranges::all_of(*layout.shards, &ReplicaSet::is_pair);
+    };
+    if (std::ranges::any_of(layouts_, is_unpaired)) last_unpaired_ = next.recorded;
     seal_ = next;
     if (recorded() >= last_disputable_) settled_ = recorded();
     while (layouts_.size() > 1 && layouts_[1].first_tick <= recorded()) {
@@ -155,7 +173,7 @@ void Schedule::cut_over(const Cutover& cutover) {
   if (!cutover.lost.empty()) {
     const auto is_lost = [&](const Member& one) { return std::ranges::count(cutover.lost, one.id) > 0; };
     edit_members([&](Roster& members) { std::erase_if(members, is_lost); });
-    checkpoint_.reset();
+    if (checkpoint_ && checkpoint_->tick >= recorded()) checkpoint_.reset();
   }
   layouts_.push_back(newest().after(cutover));
   cutovers_.push_back(cutover);
@@ -202,6 +220,18 @@ const ReplicaSet* Schedule::replicas_with(WorkerId worker) const {
     if (const Member* member = find_member(*layout.roster, worker)) return &layout.replicas_of(member->shard);
   }
   return nullptr;
+}
+
+/// It keeps its place and its tick, so that whatever counts inputs stays right.
+void Schedule::cancel_part(std::size_t place, const std::string& cancellation) {
+  ensure(place < inputs_.size() && whole_of_part(clients_key(inputs_[place])), "what is cancelled is no part");
+  Input& part = inputs_[place];
+  input_log_bytes_ -= logged_bytes(part);
+  input_memory_bytes_ -= protocol::input_memory_bytes(part);
+  part.key.resize(part.key.size() - clients_key(part).size());
+  part.json = cancellation;
+  part.json.shrink_to_fit();
+  count_bytes(part);
 }
 
 void Schedule::count_bytes(const Input& input) {

@@ -34,8 +34,8 @@ struct Cutover {
   bool pauses = false;
   /// Set if a crew has rebuilt what these workers held, and keeps it. Every tick before the horizon is then recorded,
   /// and every survivor holds the last of them whole. So the epoch can begin with the horizon itself, which nobody has
-  /// stepped, and its moves ship nothing. The lost workers leave the earlier rosters too, and the checkpoint that was
-  /// ordered is void.
+  /// stepped, and its moves ship nothing. The lost workers leave the earlier rosters too. An order for a checkpoint of
+  /// that last tick is void, since its writers might take their parts before they inherit, or after.
   std::vector<WorkerId> lost;
 };
 
@@ -71,6 +71,13 @@ struct WriterPair {
   Writer second;
 };
 
+/// So many of the equal slices of a writer's part go to one of an order's copysets.
+struct Portion {
+  WorkerId writer{};
+  u32 copyset = 0;
+  u32 slices = 1;
+};
+
 /// Asks each shard to store the state after `tick`. Tiles that move have been shipped by then, so the
 /// shards and their ranges are those of tick+1. It replaces any order before it, and one without writers does only
 /// that.
@@ -84,10 +91,15 @@ struct CheckpointOrder {
   std::vector<WorkerId> writers;
   /// Their stores are in the copysets, and never in the same one.
   std::vector<WriterPair> pairs;
+  /// By ascending writer. There are none while the stores have room for whole parts.
+  std::vector<Portion> portions;
 
-  /// One on the worker's machine if there is any: a copy then costs no network, and a reload is likely to find it
-  /// there.
+  /// For a whole part. One on the worker's machine if there is any: a copy then costs no network, and a reload is
+  /// likely to find it there.
   const Copyset& copyset_of(const Member& writer) const;
+  /// Where its part goes, whole or not.
+  std::vector<Portion> portions_of(const Member& writer) const;
+  std::vector<Copyset> copysets_of(const Member& writer) const;
   /// Null if it writes alone.
   const WriterPair* pair_of(WorkerId writer) const;
   const StoreLocation& location_of(StoreId store) const;
@@ -156,6 +168,8 @@ class Schedule {
   /// A difference that shows from now on arose after this tick. It is the recorded one, except that it stands still
   /// from a drop until last_disputable() is recorded.
   Tick settled() const { return settled_; }
+  /// Two replicas of every shard have computed each of this generation's recorded ticks after this one.
+  Tick last_unpaired() const { return last_unpaired_; }
   const std::vector<Input>& inputs() const { return inputs_; }
   /// The sums of what memory/inputs.hpp gives for each of the inputs.
   u64 input_log_bytes() const { return input_log_bytes_; }
@@ -184,6 +198,7 @@ class Schedule {
   void rebuild(const Rebuild& rebuild);
   /// Changes every list of members: the rosters, and those who join.
   void edit_members(const std::function<void(Roster&)>& edit);
+  void cancel_part(std::size_t place, const std::string& cancellation);
   void count_bytes(const Input& input);
 
   Generation generation_{};
@@ -196,9 +211,10 @@ class Schedule {
   std::optional<CheckpointOrder> checkpoint_;
   Seal seal_;
   Spares spares_;
-  /// An image has neither, and so counts as if a replica had just been dropped.
+  /// An image has none of these, and so counts as if a replica had just been dropped.
   Tick last_disputable_ = seal_.horizon;
   Tick settled_ = generation_first_tick_ - 1;
+  Tick last_unpaired_ = seal_.recorded;
 };
 
 }  // namespace tickgrid::protocol

@@ -1,8 +1,6 @@
 // The worker: it follows the leader's schedule, and runs one tick loop in each generation that has it in its roster.
 #include <fmt/format.h>
 
-#include <atomic>
-
 #include "protocol/codec.hpp"
 #include "protocol/routing/path_probe.hpp"
 #include "protocol/routing/router.hpp"
@@ -94,7 +92,8 @@ class Worker final : public StateMachine {
         news_ |= loop_->take_news();
       }
       const bool has_time = !loop_ || loop_->has_time_for_uploads(now) || rebuilder_.owes_time_to_uploads(now);
-      next = std::min(next, checkpoint_.advance(now, has_time));
+      const Instant uploads_at = rebuilder_.uploads_wait_until();
+      next = std::min(next, now < uploads_at ? uploads_at : checkpoint_.advance(now, has_time));
       next = std::min(next, rebuilder_.advance(now, loop_.get(), rebuild_room_bytes()));
     });
     if (now >= next_heartbeat_) {
@@ -165,7 +164,9 @@ class Worker final : public StateMachine {
     checkpoint_.abandon();
   }
 
-  u64 rebuild_room_bytes() const { return loop_ ? loop_->backlog_budget_bytes() : budget_.most_tile_bytes(); }
+  u64 rebuild_room_bytes() const {
+    return loop_ ? loop_->backlog_budget_bytes() : idle_room_bytes(budget_.most_tile_bytes(), checkpoint_.uploading());
+  }
 
   void receive(Instant now, Received received) {
     if (const auto* request = std::get_if<HeartbeatRequest>(&received.message); request && request->is_direct)
@@ -206,7 +207,7 @@ class Worker final : public StateMachine {
   /// Nor is a copy queued without room for it: its sender tries again, and the original is still on its way.
   void pass_on(Instant now, Relay relay) {
     if (auto* frame = std::get_if<Frame>(&relay.message); frame != nullptr && !frame->batches.empty()) {
-      if (*relayed_bytes_ >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0))) return;
+      if (*context_.relayed_bytes >= (loop_ ? loop_->relay_room_bytes() : budget_.relay_bytes(0, 0, 0))) return;
       frame->batches = count_while_held(frame->batches);
     }
     const Lane lane = relay.to == context_.leader ? Lane::control : Lane::tick;
@@ -219,8 +220,8 @@ class Worker final : public StateMachine {
   }
 
   Bytes count_while_held(const Bytes& batches) {
-    *relayed_bytes_ += batches.size();
-    const auto release = [batches, relayed = relayed_bytes_](const void*) { *relayed -= batches.size(); };
+    *context_.relayed_bytes += batches.size();
+    const auto release = [batches, relayed = context_.relayed_bytes](const void*) { *relayed -= batches.size(); };
     return {std::shared_ptr<const void>(batches.data(), release), batches.span()};
   }
 
@@ -255,6 +256,8 @@ class Worker final : public StateMachine {
     ScheduleDelta delta = decode_delta(update.delta);
     const bool is_image = delta.image.has_value();
     if (update_schedule(std::move(delta))) {
+      // The figure falls when parts are cancelled.
+      budget_.reset_for_inputs(std::max(update.input_memory_bytes, context_.schedule.input_memory_bytes()));
       if (update.pass_down) pass_down(now, update, is_image);
       take_up_schedule(now);
     }
@@ -317,7 +320,8 @@ class Worker final : public StateMachine {
     if (loop_ && (replica == nullptr || replica->joined != context_.replica.joined)) {
       if (!loop_->is_retired()) {
         effects_.warn("replica_dropped", "the run goes on without this replica");
-        checkpoint_.abandon();
+        // No partner writes the part of a shard that has been rebuilt.
+        if (!context_.saved_tick) checkpoint_.abandon();
       }
       loop_.reset();
       news_ = true;
@@ -379,13 +383,11 @@ class Worker final : public StateMachine {
   std::unique_ptr<TickLoop> loop_;
   /// Messages for a tick loop that has not begun yet.
   std::vector<Received> early_;
-  /// Of the frames that it has passed on, and that its links still hold.
   RelayTurns relay_turns_{effects_};
-  std::shared_ptr<std::atomic<u64>> relayed_bytes_ = std::make_shared<std::atomic<u64>>(0);
   std::map<Lane, Instant> receiving_until_;
   std::string alarm_;
   u64 heartbeats_ = 0;
-  bool leaving_ = false;
+  bool leaving_ = context_.options.starts_leaving;
   bool lacks_inheritance_ = false;
   bool news_ = false;
   bool missed_update_ = false;

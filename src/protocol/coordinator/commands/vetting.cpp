@@ -6,9 +6,12 @@
 
 #include "grid/model/activation_trial.hpp"
 #include "grid/model/judge_input.hpp"
+#include "grid/model/weather.hpp"
 #include "grid/pages/paged_file.hpp"
 #include "grid/tiles/tiles.hpp"
+#include "protocol/coordinator/commands/site_tiles.hpp"
 #include "protocol/coordinator/leader_model.hpp"
+#include "protocol/input_in_parts.hpp"
 #include "protocol/memory/inputs.hpp"
 #include "protocol/memory/margins.hpp"
 
@@ -18,6 +21,9 @@ namespace {
 using Outcome = CommandReply::Outcome;
 
 constexpr u64 kCapacityPerSmallInput = 16;
+constexpr u64 kSampledRoomPerSmallInput = 8;
+/// A few tiles with their messages.
+constexpr u64 kTinyInputBytes = 512 * KiB;
 /// No input ever leaves the log, so a feed of gridded weather would otherwise shut out all else.
 constexpr u64 kLogBytesKeptFromForecasts = 3 * MiB;
 constexpr u64 kSmallForecastBytes = 4 * KiB;
@@ -26,39 +32,6 @@ u64 minus(u64 from, u64 taken) { return from - std::min(from, taken); }
 
 /// The balancer cannot plan for where messages will arrive, so their load gets the same margin as after an overflow.
 u64 with_margin(u64 message_load_bytes) { return u64(double(message_load_bytes) / kCrowdedFullness); }
-
-/// The tiles at an input's site that activate.
-struct SiteTiles {
-  std::vector<TileKey> keys;
-  /// How many of them would not activate without the input.
-  u64 added = 0;
-  /// The weight of those, in two parts: what is new, and what the workers hold there already.
-  u64 added_weight = 0;
-  u64 held_weight = 0;
-};
-
-/// The search stops once those that are added weigh more than `most_weight`.
-SiteTiles find_site_tiles(Kernel& with, Kernel& without, const IgnitionSite& site, const partition::LoadMap* held,
-                          u64 most_weight) {
-  SiteTiles tiles;
-  grid::TileScale scale;
-  grid::descend([&](Range node) {
-    const Square square = grid::square_of(node);
-    if (tiles.added_weight > most_weight || !site.bounds.overlaps(Bounds::of(square)) ||
-        !with.ignites(square, site.tick))
-      return false;
-    if (node.width() > 1) return true;
-    tiles.keys.push_back(node.from);
-    if (without.ignites(square, site.tick)) return true;
-    ++tiles.added;
-    const u64 weight = scale.weigh(node.from, grid::tile_bytes(with.schema()));
-    const u64 held_weight = held != nullptr ? u64(std::clamp(held->in(node).level.bytes, 0.0, double(weight))) : 0;
-    tiles.held_weight += held_weight;
-    tiles.added_weight += weight - held_weight;
-    return true;
-  });
-  return tiles;
-}
 
 /// How much more the tiles send and hold with the input than without it.
 grid::TrialLoad added_load(const Kernel& with, const Kernel& without, Tick first, Tick last,
@@ -233,6 +206,8 @@ class Vetting {
   }
 
   static std::optional<CommandReply> take_room_for_input(const Input& input, InputBudget& room) {
+    // It frees far more than it takes.
+    if (cancelled_place(input.key)) return std::nullopt;
     if (logged_bytes(input) > room.log_bytes)
       return conflict(fmt::format("the run's input log is full: it holds {} MiB at most", kMostInputLogBytes / MiB));
     room.log_bytes -= logged_bytes(input);
@@ -309,21 +284,24 @@ std::vector<std::optional<CommandReply>> take_all(Vetting& vetting, std::span<co
                                                   const Enclosures& enclosures) {
   std::vector<std::optional<CommandReply>> refusals;
   for (const Input& input : inputs) {
-    try {
-      const auto enclosed = enclosures.find(input.key);
-      const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
-      refusals.push_back(has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input));
-    } catch (const std::system_error& error) {
-      refusals.emplace_back(CommandReply{.outcome = Outcome::conflict,
-                                         .detail = fmt::format("the leader cannot try it: {}", error.what())});
-    } catch (const std::exception& error) {
-      refusals.emplace_back(CommandReply{.outcome = Outcome::invalid, .detail = error.what()});
-    }
+    const auto enclosed = enclosures.find(input.key);
+    const bool has_parts = enclosed != enclosures.end() && !enclosed->second.parts.empty();
+    refusals.push_back(refusal_from(
+        [&] { return has_parts ? vetting.rehearse(input, enclosed->second.parts) : vetting.take(input); }));
   }
   return refusals;
 }
 
 }  // namespace
+
+std::optional<CommandReply> refusal_from(const std::function<std::optional<CommandReply>()>& attempt) try {
+  return attempt();
+} catch (const std::system_error& error) {
+  return CommandReply{.outcome = Outcome::conflict,
+                      .detail = fmt::format("the leader cannot try it: {}", error.what())};
+} catch (const std::exception& error) {
+  return CommandReply{.outcome = Outcome::invalid, .detail = error.what()};
+}
 
 std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::span<const RangeLoad> known_load) {
   const Schedule& schedule = context.schedule();
@@ -357,10 +335,12 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
     if (heartbeat.generation == schedule.generation()) message_bytes += with_margin(heartbeat.message_load_bytes);
   }
   u64 growth_bytes = 0;
+  u64 reserved_bytes = 0;
   u64 maybe_twice_bytes = 0;
   for (const Reservation& reserved : context.metadata().reservations) {
     if (reserved.tick <= held_tick) continue;
     taken_bytes += reserved.bytes;
+    reserved_bytes += reserved.bytes;
     if (reserved.tick <= stepped_tick) maybe_twice_bytes += reserved.bytes;
     growth_bytes += reserved.growth_bytes;
   }
@@ -370,8 +350,12 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
   // Heartbeats are of different ticks, above all in a replay, so tiles may count as both held and reserved. A refusal
   // is final, so if that may be what takes most of the room, later heartbeats have to decide.
   if (maybe_twice_bytes > free_beside(taken_bytes)) return std::nullopt;
-  // The messages' load is a generous estimate, so it shuts out no input that is small beside the cluster.
-  const u64 small_bytes = std::min(free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput);
+  // The messages' load is a generous estimate, so it shuts out no tiny input, nor one that is small beside the room
+  // that the sealer finds. That room is not known until the workers have stepped, and have seen how much they send.
+  const bool has_stepped = schedule.recorded() >= schedule.generation_first_tick();
+  const u64 sampled_room = has_stepped ? free_beside(partition::total_of(known_load).bytes + reserved_bytes) : 0;
+  const u64 small_bytes = std::min({free_beside(taken_bytes), room.capacity_bytes / kCapacityPerSmallInput,
+                                    std::max(sampled_room / kSampledRoomPerSmallInput, kTinyInputBytes)});
   room.free_bytes = std::max(free_beside(taken_bytes + message_bytes), small_bytes);
   room.held = std::make_shared<const partition::LoadMap>(known_load);
   return room;
@@ -380,10 +364,15 @@ std::optional<InputBudget> find_input_budget(const LeaderContext& context, std::
 VettedBatch vet(const Kernel& model, std::span<const Input> inputs, const InputBudget& room, Tick last_tick,
                 const Sandbox& sandbox, const Enclosures& enclosures, std::span<const Input> later) {
   const Foresight foresee = [&](const Kernel& so_far) {
+    const auto whole = [&] {
+      std::unique_ptr<Kernel> with = with_later(so_far, later);
+      grid::require_weather_to_stand(model, later, so_far, later);
+      return with;
+    };
     if (sandbox)
-      sandbox([&] { look_ahead(*with_later(so_far, later), inputs.front().tick, last_tick, room); }, {});
+      sandbox([&] { look_ahead(*whole(), inputs.front().tick, last_tick, room); }, {});
     else
-      with_later(so_far, later);
+      whole();
   };
   const bool has_parts = std::ranges::any_of(enclosures, [](const auto& one) { return !one.second.parts.empty(); });
   // Looking ahead is costly, so it is tried for each input only once it has failed for them all together.

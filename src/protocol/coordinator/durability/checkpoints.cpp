@@ -4,6 +4,7 @@
 
 #include "base/backoff.hpp"
 #include "base/hash.hpp"
+#include "protocol/coordinator/durability/dealing.hpp"
 #include "protocol/coordinator/durability/retention.hpp"
 #include "protocol/timing/leader.hpp"
 #include "protocol/timing/storage.hpp"
@@ -18,8 +19,11 @@ constexpr std::string_view kStoreLeaves = "a store is leaving, and the tick is n
 constexpr std::string_view kWriterSlow = "a writer is slow, so its partner is tried";
 /// Progress is a further chunk that counts, or this many bytes at stores that keep up. If they do not, others may.
 constexpr u64 kLeastProgressBytes = 128 * KiB;
+constexpr Duration kUsualInterval = 5s;
 constexpr Duration kSlow = 30s;
 constexpr Duration kAfterStoresRecover = 5s;
+/// After a manifest, for the previous checkpoint or a kept one to go from disks on which the next would not fit.
+constexpr Duration kWaitForRoom = 3s;
 /// A replay may put the saving this far in arrears before a checkpoint is ordered.
 constexpr Duration kLongestDelayForReplay = kLongArrears / 3;
 constexpr Backoff kTimeouts{.first = kCheckpointTimeout, .most_doublings = 6};
@@ -67,6 +71,12 @@ Checkpoints::Checkpoints(const LeaderContext& context, Quarantine& quarantine, c
 void Checkpoints::abandon(std::string_view why) {
   if (current_) context_.effects.warn("checkpoint_abandoned", fmt::format("tick {}: {}", current_->order.tick, why));
   current_.reset();
+}
+
+void Checkpoints::note_rebuild(Instant now) {
+  due_at_ = std::min(due_at_, now);
+  if (!context_.schedule().checkpoint()) abandon("a shard is being rebuilt");
+  if (current_) current_->has_outlived_rebuild = true;
 }
 
 void Checkpoints::restart(Instant now) {
@@ -132,6 +142,11 @@ bool Checkpoints::awaits(WorkerId worker) const {
          !current_->parts.contains(worker);
 }
 
+const std::map<WorkerId, PartStored>* Checkpoints::stored_parts() const {
+  const std::optional<CheckpointOrder>& logged = context_.schedule().checkpoint();
+  return current_ && logged && logged->id == current_->order.id ? &current_->parts : nullptr;
+}
+
 std::set<StoreId> Checkpoints::receiving_stores() const {
   return current_ ? stores_in(current_->order.copysets) : std::set<StoreId>{};
 }
@@ -147,9 +162,11 @@ bool Checkpoints::has_lost_its_part(WorkerId writer) const {
   const auto heard = context_.detector.workers().find(writer);
   if (heard == context_.detector.workers().end()) return context_.detector.is_dead({.id = writer});
   const WorkerHeartbeat& heartbeat = heard->second.heartbeat;
-  if (heartbeat.phase == WorkerHeartbeat::Phase::idle && !context_.is_needed(heartbeat.member)) {
+  if (!context_.is_needed(heartbeat.member)) {
     // It has left the roster. An evicted machine's upload would take longer than a new checkpoint without it.
-    return heartbeat.latest_order != current_->order.id || quarantine_.is_evicted(heartbeat.member);
+    const bool is_idle = heartbeat.phase == WorkerHeartbeat::Phase::idle;
+    if (is_idle && heartbeat.latest_order != current_->order.id) return true;
+    if ((is_idle || current_->has_outlived_rebuild) && quarantine_.is_evicted(heartbeat.member)) return true;
   }
   // The writer may have been dropped, and have joined again.
   return heartbeat_of(writer) != nullptr && heartbeat.latest_order != current_->order.id &&
@@ -173,7 +190,12 @@ void Checkpoints::drop_kept_checkpoints(Instant now, Entry& entry) {
     if (!context_.detector.has_given_up_on(store.id)) free_bytes[store.id] = std::numeric_limits<u64>::max();
   }
   for (const auto& [id, heard] : context_.detector.stores()) {
-    if (heard.heartbeat.assignment >= expired_in_) free_bytes[id] = heard.heartbeat.free_bytes;
+    const StoreHeartbeat& store = heard.heartbeat;
+    if (store.assignment < expired_in_) continue;
+    // What it has of the save under way needs no further room.
+    const bool is_counted = current_ && current_->taken_before.contains(id) && store.problem.empty();
+    const u64 taken = is_counted ? store.taken_bytes - std::min(store.taken_bytes, current_->taken_before.at(id)) : 0;
+    free_bytes[id] = std::max(store.free_bytes, store.free_bytes + taken);
   }
   std::optional<Expiry> expiry = plan_expiry(context_.options, context_.metadata(), free_bytes);
   if (!expiry) return;
@@ -210,7 +232,7 @@ void Checkpoints::follow_yielding(Instant now) {
   if (current_) due_at_ += passed;
 }
 
-void Checkpoints::save(Instant now, Entry& entry) {
+void Checkpoints::save(Instant now, Entry& entry, std::optional<bool> is_checked) {
   follow_yielding(now);
   drop_kept_checkpoints(now, entry);
   if (!current_) return withdraw_abandoned_order(entry);
@@ -232,8 +254,9 @@ void Checkpoints::save(Instant now, Entry& entry) {
                              current_->order.tick < context_.last_tick() && context_.metadata().intent == Intent::run &&
                              context_.options.replicas > 1;
     const bool may_replace = context_.saved_is_witnessed() || context_.saved_is_in_danger() || holds_ticks;
-    if (!may_replace || awaits_word) return;
-    if (!write_manifest(entry)) return;
+    if (!may_replace || awaits_word || !is_checked) return;
+    if (!write_manifest(*is_checked, entry)) return;
+    wrote_manifest_at_ = now;
     context_.effects.debug("saving", fmt::format("tick {}, after {:.0f} ms", current_->order.tick, in_ms(age(now))));
     const Duration every = context_.options.checkpoint_every;
     owed_at_ = every > Duration{} ? due_at_ + spread_of(every) : kNever;
@@ -247,8 +270,9 @@ void Checkpoints::save(Instant now, Entry& entry) {
     if (why == kWriterSlow) slow_writers_.insert(find_slow_writer(now).value());
     flapping_.note_failure(context_, why == kStoreRestarted ? counted() : std::vector<SyncedCopy>{});
     due_at_ = now;
+    // The run has a rebuild to make up for, which a save that pressed would slow.
+    if (why != kWriterGone || !current_->has_outlived_rebuild) ++failures_;
     abandon(why);
-    ++failures_;
     stores_have_failed_ |= why != kWriterGone && why != kWriterSlow && why != kStoreRestarted;
   }
 }
@@ -270,9 +294,11 @@ bool Checkpoints::may_be_disputed(Instant now) {
   return !is_recorded || std::ranges::any_of(context_.detector.gateways(), is_awaited);
 }
 
-bool Checkpoints::write_manifest(Entry& entry) {
+bool Checkpoints::write_manifest(bool is_checked, Entry& entry) {
   if (!current_->unwritten) {
+    const std::optional<Manifest>& saved = context_.metadata().saved;
     current_->unwritten = assemble();
+    current_->unwritten->is_unchecked = !is_checked || (saved && saved->is_unchecked);
     current_->retention = plan_retention(context_.options, context_.metadata(), *current_->unwritten);
   }
   std::vector<CheckpointChunk>& chunks = current_->unwritten->chunks;
@@ -327,12 +353,13 @@ void Checkpoints::note_trouble(Instant now) {
 
 bool Checkpoints::stores_are_proven(Instant now, const Member& writer) const {
   if (!current_) return false;
-  const Copyset& stores = current_->order.copyset_of(writer);
   const auto was_troubled = [&](const StoreLocation& store) {
     return troubled_at_.contains(store.id) && now < troubled_at_.at(store.id) + kAfterStoresRecover;
   };
   // A leader that doubts its log takes no note of trouble.
-  return keeps_up(stores) && std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+  return std::ranges::all_of(current_->order.copysets_of(writer), [&](const Copyset& stores) {
+    return keeps_up(stores) && std::ranges::none_of(stores, was_troubled) && is_proven(stores);
+  });
 }
 
 bool Checkpoints::is_proven(const Copyset& stores) const {
@@ -365,8 +392,9 @@ void Checkpoints::examine_slow_writers(Instant now) {
       continue;
     if (quarantine_.paths().to_stores(now, heartbeat->member, context_.detector) == PathTests::Reach::none)
       current_->cut_off.insert(writer);
-    const Copyset& stores = current_->order.copyset_of(heartbeat->member);
-    if (!is_proven(stores) && std::ranges::count(unproven, stores) == 0) unproven.push_back(stores);
+    for (const Copyset& stores : current_->order.copysets_of(heartbeat->member)) {
+      if (!is_proven(stores) && std::ranges::count(unproven, stores) == 0) unproven.push_back(stores);
+    }
   }
   // Writers that got stuck later may have other stores.
   if (current_->proof && current_->proof->is_over(now)) current_->proof.reset();
@@ -376,8 +404,9 @@ void Checkpoints::examine_slow_writers(Instant now) {
 void Checkpoints::probe_stores(Instant now) {
   std::vector<Copyset> silent;
   for (const Member& writer : stuck_writers(now)) {
-    const Copyset& stores = current_->order.copyset_of(writer);
-    if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+    for (const Copyset& stores : current_->order.copysets_of(writer)) {
+      if (std::ranges::count(silent, stores) == 0) silent.push_back(stores);
+    }
   }
   keep_probing(now, current_->probe, std::move(silent));
 }
@@ -393,7 +422,8 @@ std::vector<Copyset> Checkpoints::working_copysets() const {
   std::ranges::copy_if(current_->order.copysets, std::back_inserter(working), [&](const Copyset& stores) {
     return std::ranges::any_of(current_->parts, [&](const auto& part) {
       const WorkerHeartbeat* heartbeat = heartbeat_of(part.first);
-      return heartbeat != nullptr && has_bytes(part.second) && current_->order.copyset_of(heartbeat->member) == stores;
+      return heartbeat != nullptr && has_bytes(part.second) &&
+             std::ranges::count(current_->order.copysets_of(heartbeat->member), stores) > 0;
     });
   });
   return working;
@@ -406,10 +436,12 @@ void Checkpoints::blame(Instant now, Roster stuck) {
   if (stuck.empty()) return;
   std::vector<Copyset> working = working_copysets();
   const auto took_probe = [&](const Member& worker) {
-    return current_->probe.value().clears(now, current_->order.copyset_of(worker));
+    return std::ranges::all_of(current_->order.copysets_of(worker),
+                               [&](const Copyset& stores) { return current_->probe.value().clears(now, stores); });
   };
   const auto took_part = [&](const Member& worker) {
-    return std::ranges::count(working, current_->order.copyset_of(worker)) > 0;
+    return std::ranges::all_of(current_->order.copysets_of(worker),
+                               [&](const Copyset& stores) { return std::ranges::count(working, stores) > 0; });
   };
   const bool are_few = 2 * stuck.size() <= context_.detector.workers().size();
   const auto is_excused = [&](const Member& worker) {
@@ -537,8 +569,22 @@ bool Checkpoints::holds_back_a_store() const {
 }
 
 bool Checkpoints::workers_need_save() const {
-  return std::ranges::any_of(context_.detector.workers(),
-                             [](const auto& worker) { return worker.second.heartbeat.needs_save; });
+  return std::ranges::any_of(context_.detector.workers(), [&](const auto& worker) {
+    const WorkerHeartbeat& heartbeat = worker.second.heartbeat;
+    // It may not have heard of the last save yet.
+    return heartbeat.needs_save && heartbeat.rebuild_means.log_lacks_through >= context_.state().saved_tick();
+  });
+}
+
+Duration Checkpoints::interval() const {
+  const Duration every = context_.options.checkpoint_every;
+  if (every <= kUsualInterval || !context_.options.rebuilds()) return every;
+  const auto lacks_messages = [&](const Member& member) {
+    const WorkerHeartbeat* heartbeat = context_.current_heartbeat(member);
+    return heartbeat != nullptr && heartbeat->whole_tick &&
+           heartbeat->rebuild_means.log_lacks_through > context_.state().saved_tick();
+  };
+  return std::ranges::any_of(*context_.schedule().newest().roster, lacks_messages) ? kUsualInterval : every;
 }
 
 bool Checkpoints::is_waited_for() const {
@@ -588,15 +634,16 @@ void Checkpoints::choose_writers(const Layout& layout, CheckpointOrder& order) c
 void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry) {
   hurry_if_waited_for(entry);
   const Tick saved = context_.state().saved_tick();
-  const Duration every = context_.options.checkpoint_every;
+  const Duration every = interval();
+  if (every < context_.options.checkpoint_every) due_at_ = std::min(due_at_, std::max(now, ordered_at_ + every));
   const bool awaited = comes_to_rest || requested_ > saved || context_.saved_is_in_danger();
   const bool is_in_arrears = now - kLongArrears > owed_at_;
   // Clients are waiting for the first replay after a death, and a checkpoint would slow it. Any further attempt does
   // save on its way, since faults that recur must not keep the run from ever saving. So does a replay that outlasts
   // its delay: only while a checkpoint is under way does PathWaits look for the machine that holds it up.
   const bool spares_replay = context_.metadata().failures.count == 1 && now - kLongestDelayForReplay < next_owed_at();
-  const bool is_time =
-      (every > Duration{} && now >= due_at_) || is_due_to_be_kept(context_.options, context_.metadata(), tick);
+  const bool is_time = (every > Duration{} && (now >= due_at_ || workers_need_save())) ||
+                       is_due_to_be_kept(context_.options, context_.metadata(), tick);
   const bool due = awaited || (is_time && !spares_replay);
   if (!due || current_ || find_change<Manifest>(entry.metadata) != nullptr) return;
   if (tick <= saved) owed_at_ = kNever;
@@ -623,7 +670,7 @@ void Checkpoints::order(Instant now, Tick tick, const Layout& next, bool comes_t
   if (tick == saved && !std::ranges::all_of(order.writers, [&](WorkerId writer) { return holds(writer, tick); }))
     return;
   if (order.copysets.empty()) return;
-  begin(now, std::move(order));
+  if (!begin(now, std::move(order))) return;
   due_at_ -= std::min(waited, now - std::min(since, now));
   entry.schedule.emplace_back(current_->order);
 }
@@ -640,12 +687,18 @@ bool Checkpoints::waits_for_newer_tick(Instant now, Instant reached_at) {
   return reached_at < due_at_ + longest_wait_of(context_.options.checkpoint_every);
 }
 
-void Checkpoints::begin(Instant now, CheckpointOrder order) {
+bool Checkpoints::begin(Instant now, CheckpointOrder order) {
   const bool is_trial = !trial_.empty() && std::ranges::includes(stores_in(order.copysets), stores_in(trial_));
   if (is_trial) order.copysets = trial_;
+  const bool has_room = deal_by_room(context_, order, [&](u32 more) {
+    return is_trial ? std::vector<Copyset>{}
+                    : flapping_.leave_out_of(context_, choose_copysets(context_, failures_ + more));
+  });
+  if (!has_room && now < wrote_manifest_at_ + kWaitForRoom) return false;
   trial_.clear();
   const Tick tick = order.tick;
   current_ = UnderWay{.order = std::move(order), .is_trial = is_trial};
+  for (const auto& [id, heard] : context_.detector.stores()) current_->taken_before[id] = heard.heartbeat.taken_bytes;
   observe_saved_tick();
   if (!current_->summary && publisher_.tick() == tick)
     observe(
@@ -654,6 +707,7 @@ void Checkpoints::begin(Instant now, CheckpointOrder order) {
   ordered_at_ = workable_at_ = progressed_at_ = now;
   due_at_ = now + context_.options.checkpoint_every;
   owed_at_ = std::min(owed_at_, now + current_->order.spread);
+  return true;
 }
 
 }  // namespace tickgrid::protocol

@@ -19,11 +19,9 @@ class Checkpoints {
   Checkpoints(const LeaderContext& context, Quarantine& quarantine, const Publisher& publisher, Instant now);
 
   void restart(Instant now);
-  /// A rebuild has made the order void. Until the next save, another would have to replay the lost shards too.
-  void note_rebuild(Instant now) {
-    abandon("a shard is being rebuilt");
-    due_at_ = std::min(due_at_, now);
-  }
+  /// The checkpoint under way goes on for as long as the lost workers' parts may come. The next is due at once, since
+  /// until then another rebuild would have to replay the lost shards too.
+  void note_rebuild(Instant now);
   void observe(Instant now, const TickRecord& record);
   void add(PartStored part);
   void handle(Instant now, const ChunkAck& ack);
@@ -34,14 +32,16 @@ class Checkpoints {
 
   /// Adds the manifest to the entry once every part is stored, the tick is recorded and beyond dispute, and the
   /// previous manifest is witnessed. Abandons a checkpoint that cannot finish. Throws a Violation if the parts
-  /// do not add up.
-  void save(Instant now, Entry& entry);
+  /// do not add up. The manifest also waits for `is_checked`, which is SaveCheck::verdict().
+  void save(Instant now, Entry& entry, std::optional<bool> is_checked = true);
   /// Adds an order for `tick`, if one is due or `comes_to_rest` is set. That means that the workers will stop after
   /// `tick`, because the run pauses, halts or ends there. `next` is the layout of tick+1.
   void order(Instant now, Tick tick, const Layout& next, bool comes_to_rest, Entry& entry);
 
   /// Whether the checkpoint under way may still need something of this worker.
   bool awaits(WorkerId worker) const;
+  /// Those that it has so far, by their writers. Null unless it is the one that the log has ordered.
+  const std::map<WorkerId, PartStored>* stored_parts() const;
   std::set<StoreId> receiving_stores() const;
   /// How long the checkpoint under way has taken.
   Duration age(Instant now) const { return current_ ? now - ordered_at_ : Duration{}; }
@@ -67,6 +67,8 @@ class Checkpoints {
     std::map<WorkerId, PartStored> parts;
     /// Those that the parts name, or that have taken the `proof`.
     std::set<StoreId> proven_stores;
+    /// StoreHeartbeat::taken_bytes when it was ordered.
+    std::map<StoreId, u64> taken_before;
     /// Once it is being written: the manifest, without the chunks that earlier entries have.
     std::optional<Manifest> unwritten;
     std::optional<Retention> retention;
@@ -77,6 +79,7 @@ class Checkpoints {
     u64 arrived_bytes = 0;
     bool is_hurried = false;
     bool is_trial = false;
+    bool has_outlived_rebuild = false;
     /// For as long as writers are stuck.
     std::optional<StoreProbe> probe;
     /// For the stores of stuck writers whose links are known to be slow, if no other writer's part proves them.
@@ -112,12 +115,15 @@ class Checkpoints {
   /// The time for which it yields puts off the next order, and is no part of the arrears.
   void follow_yielding(Instant now);
   bool workers_need_save() const;
+  /// The time between checkpoints, which is no longer than usual while a rebuild would lack some worker's messages.
+  Duration interval() const;
   /// `reached_at` is when the workers would reach the tick of an order that was given now.
   bool waits_for_newer_tick(Instant now, Instant reached_at);
   void abandon(std::string_view why);
   void withdraw_abandoned_order(Entry& entry) const;
   void drop_kept_checkpoints(Instant now, Entry& entry);
-  void begin(Instant now, CheckpointOrder order);
+  /// Returns false if the order is put off.
+  bool begin(Instant now, CheckpointOrder order);
   void observe(const TickRecord& record);
   /// A tick that is saved again keeps its summary and its epoch.
   void observe_saved_tick();
@@ -144,7 +150,7 @@ class Checkpoints {
   bool may_be_disputed(Instant now);
   Manifest assemble() const;
   /// Adds as much of the manifest as one entry takes. Returns whether that was the last of it.
-  bool write_manifest(Entry& entry);
+  bool write_manifest(bool is_checked, Entry& entry);
 
   const LeaderContext& context_;
   Quarantine& quarantine_;
@@ -160,6 +166,7 @@ class Checkpoints {
   Instant due_at_;
   /// Since when the order that is due has been waiting for a newer tick.
   std::optional<Instant> put_off_since_;
+  Instant wrote_manifest_at_ = Instant::min();
   Instant followed_at_ = due_at_;
   /// When the kept checkpoints are next reviewed.
   Instant expiry_due_at_ = due_at_;

@@ -182,6 +182,8 @@ std::size_t LogLossGuard::count_copies() const {
 /// That holds under any leader, since one whose machine was suspended cannot tell that it has missed anything.
 std::size_t LogLossGuard::count_suspect_disks(std::size_t may_be_old) const {
   if (is_refounded()) return may_be_old;
+  // A new run's log may list only one so far. The first start then waits for all the others, which can contradict it.
+  if (!context_.begun() && count_witnesses(context_.metadata()) < kQuorum) return 0;
   const std::size_t empty = count_answers() - count_answers(LogIndex{1});
   const std::size_t restored = may_be_old > empty ? 1 : 0;
   const std::size_t old = std::max(count_copies(), restored);
@@ -357,7 +359,8 @@ void LogLossGuard::call_witness(const StoreHeartbeat& heartbeat, bool urgent) co
       newcomer != newcomers_.end() && newcomer->second.incarnation == heartbeat.incarnation && newcomer->second.is_told;
   context_.downlink.send(heartbeat.location.address,
                          Witness{log.state().position(), urgent, log.provenance(), heartbeat.incarnation, is_current,
-                                 essentials_.for_store(heartbeat)});
+                                 essentials_.for_store(heartbeat), context_.metadata().witnessed.saved_tick,
+                                 context_.metadata().highest_recorded});
 }
 
 Witnessed LogLossGuard::witnessed() const {
@@ -411,7 +414,11 @@ void LogLossGuard::propose(Entry& entry) const {
     entry.metadata.emplace_back(std::move(change));
   else if (logged.is_pending() && is_change_witnessed())
     entry.metadata.emplace_back(WitnessChange{.entry = logged.entry});
-  if (const Witnessed facts = witnessed(); facts != context_.metadata().witnessed) entry.metadata.emplace_back(facts);
+  // A manifest displaces a checkpoint that has not been announced, so the announcement goes before it.
+  const auto manifest =
+      std::ranges::find_if(entry.metadata, [](const auto& change) { return std::holds_alternative<Manifest>(change); });
+  if (const Witnessed facts = witnessed(); facts != context_.metadata().witnessed)
+    entry.metadata.emplace(manifest, facts);
 }
 
 Tick LogLossGuard::highest_horizon(const Entry& entry) const {

@@ -20,17 +20,27 @@ constexpr Duration kLongTick = 1s;
 
 bool may_be_the_link(SlowCause cause) { return cause == SlowCause::link || cause == SlowCause::lag; }
 
-}  // namespace
-
-void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines) {
-  for (const SlowMachine& slow : machines) impose(now, {slow.machine}, slow.cause).share = slow.share;
+bool is_cut_path(SlowCause cause) {
+  return cause == SlowCause::stores_unreachable || cause == SlowCause::workers_unreachable;
 }
 
-/// The quarantine of a single worker is not logged, since the next checkpoint shows again whether it can reach the
-/// stores.
+}  // namespace
+
+void Quarantine::adopt(Instant now, std::span<const SlowMachine> machines, const FailureDetector& detector) {
+  for (const SlowMachine& slow : machines) {
+    // A process that has heard no leader is not the one that was evicted.
+    const auto heard = slow.worker ? detector.workers().find(*slow.worker) : detector.workers().end();
+    if (slow.worker && (heard == detector.workers().end() || heard->second.heartbeat.term == Term{})) continue;
+    Sanction& sanction = impose(now, {slow.machine, slow.worker}, slow.cause);
+    sanction.share = slow.share;
+    if (!slow.worker) continue;
+    sanction.incarnation = heard->second.heartbeat.member.incarnation;
+    sanction.must_pass_probe = slow.share == 0 && is_cut_path(slow.cause);
+  }
+}
+
 void Quarantine::propose(const RunMetadata& metadata, Entry& entry) const {
   std::vector<SlowMachine> machines = list();
-  std::erase_if(machines, [](const SlowMachine& slow) { return slow.worker.has_value(); });
   if (machines != metadata.slow_machines) entry.metadata.emplace_back(SlowMachines{std::move(machines)});
 }
 
@@ -69,11 +79,26 @@ void Quarantine::add_failed_link(Instant now, const std::string& name, Verdict v
   if (health.machines.contains(name) && health.machines.at(name).has_stalling_host) return;
   tighten(now, name, {.symptom = SlowCause::link, .delays_most_ticks = true, .verdict = verdict}, health, may_evict);
   Sanction& sanction = sanctions_.at({name});
+  sanction.has_failed_test = true;
   if (sanction.share == 1) return;
   sanction.cause = SlowCause::link;
   sanction.urgent = true;
   // Until some ticks have shown the link's speed, its slices are the smallest.
   sanction.slice_bytes = std::max<u64>(sanction.slice_bytes, 1);
+}
+
+std::optional<bool> Quarantine::test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
+  using enum LinkProbe::Presumed;
+  // Its symptoms have outlasted any stall already, and ticks are late for as long as the test takes.
+  const bool is_accused = std::ranges::count(slow_links(), machine) > 0 && !has_failed_test(machine);
+  const std::optional<bool> passed = probe_.test(now, machine, detector, is_accused ? slow_or_busy : sound);
+  if (passed == false && sanction_of({machine}) != nullptr) sanctions_.at({machine}).has_failed_test = true;
+  return passed;
+}
+
+bool Quarantine::has_failed_test(const std::string& machine) const {
+  const Sanction* sanction = sanction_of({machine});
+  return sanction != nullptr && sanction->has_failed_test;
 }
 
 void Quarantine::tighten(Instant now, const std::string& name, const MachineHealth& machine,
@@ -129,7 +154,7 @@ void Quarantine::add_unable_to_save(Instant now, const Member& worker, SlowCause
   Sanction& sanction = impose(now, {worker.machine, worker.id}, cause);
   sanction.share = 0;
   sanction.incarnation = worker.incarnation;
-  sanction.must_pass_probe = cause == SlowCause::stores_unreachable || cause == SlowCause::workers_unreachable;
+  sanction.must_pass_probe = is_cut_path(cause);
   effects_.warn("worker_evicted", describe({worker.machine, worker.id, sanction.cause, 0}));
 }
 

@@ -19,7 +19,7 @@ class Quarantine {
       : effects_(effects), probe_(effects, std::move(own_machine)) {}
 
   /// Takes over what an earlier leader has put in the log.
-  void adopt(Instant now, std::span<const SlowMachine> machines);
+  void adopt(Instant now, std::span<const SlowMachine> machines, const FailureDetector& detector);
   /// Adds the list of machines to the entry, if it is not as in the log.
   void propose(const RunMetadata& metadata, Entry& entry) const;
 
@@ -39,9 +39,9 @@ class Quarantine {
   /// symptom, so its link is tested.
   void ask_for_test(const Member& worker) { untested_[worker.id] = worker; }
   /// Begins or continues the test of a link that the run may be waiting for, and returns whether it has passed.
-  std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector) {
-    return probe_.test(now, machine, detector, LinkProbe::Presumed::sound);
-  }
+  std::optional<bool> test_link(Instant now, const std::string& machine, const FailureDetector& detector);
+  /// Whether the machine is in quarantine, and its link has failed that test.
+  bool has_failed_test(const std::string& machine) const;
   PathTests& paths() { return paths_; }
   /// The worker has stored a part of a checkpoint after all.
   void note_saved(WorkerId worker);
@@ -111,6 +111,7 @@ class Quarantine {
     bool must_pass_probe = false;
     /// Its time is up, and its link needs no further test.
     bool link_has_passed = false;
+    bool has_failed_test = false;
   };
 
   /// Null unless one is in force.

@@ -330,9 +330,13 @@ std::vector<partition::WorkerCapacity> Sealer::capacities_for(const Layout& layo
   std::vector<partition::WorkerCapacity> capacities = capacities_of(*layout.shards, context_.detector);
   for (partition::WorkerCapacity& shard : capacities) {
     const auto& replicas = layout.replicas_of(shard.id).members;
-    const u64 slices = replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1;
+    const u64 slices =
+        budgets_.stretch() * (replicas.size() == 1 && protection_.wants_pairs() ? kSlicesOfUnprotected : 1);
     for (const Member* replica : replicas) {
-      shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica));
+      const WorkerHeartbeat* heard = context_.detector.heartbeat_of(*replica);
+      const u64 free_bytes =
+          heard != nullptr ? heard->capacity_bytes - std::min(heard->tile_bytes, heard->capacity_bytes) : 0;
+      shard.slice_bytes = std::min(shard.slice_bytes, budgets_.of(*replica, free_bytes));
       if (is_routed) shard.slice_bytes = std::min(shard.slice_bytes, slices * kMostRoutedSliceBytes * replica->threads);
       shard.leaving |= demand_.is_surplus(replica->id);
     }
@@ -392,7 +396,8 @@ bool Sealer::check_memory(Instant now, Tick tick, bool has_joiners) {
   if (has_gained_memory_ && !has_joiners) workers_needed_ = 0;
   crowded_ = is_crowded(fit);
   filling_ = fit.fullness() > kFillingFullness;
-  const bool has_room = fit.fits() || has_barrier_ || tick == tried_tick_;
+  const bool is_replay = tick <= context_.must_reach() + 1;
+  const bool has_room = fit.fits() || has_barrier_ || tick == tried_tick_ || (is_replay && may_repeat(fit));
   // The ticks that are sealed may yet refute the trend, so the run halts only once it has seen them.
   const bool may_learn_more = publisher_.tick() < horizon_ - 1 || balancer_->lacks_sample();
   if (!has_room && !may_learn_more) workers_needed_ = fit.workers_needed(kAdvisedFullness);
