@@ -9,5 +9,8 @@ The run then went back to the checkpoint of tick 629, and its clients waited 48 
 Losing the two machines that hold a chunk in between leaves it *stranded*, which is the only way for a generation to begin at once from the previous checkpoint.
 [A stalled attempt is now tried again](bug-rollbacks-that-no-limit-listed.md), and that does not ask whether its chunks can be had. So 21 s of the wait are a regression. The rollback itself is old.
 
-**Open.** `Rebuilds::fail_for_stall` should not try again if `is_stranded` holds for its checkpoint.
-The rollback would go too if the survivors kept their logs until the announcement, and a crew could start from the announced checkpoint. That costs memory, and is untried.
+**Fix.** An attempt that stalls while its checkpoint is stranded is the last, and the log gives that reason. This has not been raced on real machines.
+
+**Test.** `RebuildLimits.NoSecondAttemptIsMadeFromACheckpointThatHasLostAChunk` loses just two machines. Without the fix it shows the same four attempts.
+
+**Open, as K161.** The rollback would go too if the survivors kept their logs until the announcement, and a crew could start from the announced checkpoint. That costs memory, and is untried.

@@ -51,6 +51,11 @@ def test_a_cut_between_the_crew_and_another_survivor_is_soon_noticed():
     assert_passes("rebuild_tests", "APathBetweenTheCrewAndAnotherSurvivorIsSoonFound", 1)
 
 
+@pytest.mark.xfail(shows="no crew can start from", strict=True, reason="K161: the sent logs are forgotten too soon")
+def test_two_losses_before_the_third_copies_cost_no_rollback():
+    assert_passes("rebuild_tests", "TwoLossesBeforeTheThirdCopiesCostNoRollback", 1)
+
+
 @pytest.mark.xfail(shows=r"\(gap_ms\)", strict=True, reason="the fault is told from a stall only by waiting")
 @pytest.mark.parametrize(
     "program, scenario",

@@ -1,6 +1,7 @@
 // Losses that must cost no rollback, though something else is amiss. All times are simulated.
 #include <gmock/gmock.h>
 
+#include "protocol/store/files.hpp"
 #include "scenarios/rebuilding_run.hpp"
 
 namespace tickgrid::sim {
@@ -78,6 +79,53 @@ TEST(RebuildLimits, TheLastFailedAttemptIsGivenAsTheReasonForARollback) {
   run.run_until([&] { return run.schedule().generation() == Generation{2}; });
   EXPECT_EQ(run.events["rebuild_failed"].back(),
             "no attempt is left, and the last one failed: it is making no progress");
+}
+
+Plan plan_with_many_stores() {
+  Plan plan = rebuilding(steady_plan(10, 12));
+  plan.run.checkpoint_every = 1s;
+  return plan;
+}
+
+/// A checkpoint is logged with two copies of each chunk, and announced with three.
+void lose_both_copies_of_a_new_chunk(RebuildingRun& run) {
+  const auto metadata = [&]() -> const RunMetadata& { return run.checker().state().metadata(); };
+  const LogIndex last = metadata().saved.value().order;
+  run.run_until([&] { return metadata().witnessed.checkpoint >= last; });
+  std::map<ChunkName, std::set<Address>> receivers;
+  run.world().network.should_drop = [&](const Endpoint&, const Send& send) {
+    const auto* part = std::get_if<ChunkPart>(&send.message);
+    if (part == nullptr || part->name.entry <= last) return false;
+    std::set<Address>& stores = receivers[part->name];
+    if (stores.size() < 2) stores.insert(send.to);
+    return !stores.contains(send.to);
+  };
+  run.run_until([&] { return metadata().saved->order > last; });
+  run.world().network.should_drop = {};
+
+  const auto chunk = std::ranges::find_if(metadata().saved->chunks, [&](const CheckpointChunk& one) {
+    return one.ref.size > 0 && one.ref.name.worker == run.roster().at(5).id;
+  });
+  ensure(chunk != metadata().saved->chunks.end(), "the worker has written nothing");
+  run.checker().worker_lost = true;
+  for (const Post* store : run.cluster().posts_of(Role::store))
+    if (store->drive->durable().contains(chunk_file_name(key_of(chunk->ref)))) run.silence(store->process.node());
+  run.run_until([&] { return run.rebuilds() > 0 || run.schedule().generation() > Generation{1}; });
+  run.run_ticks(10);
+}
+
+TEST(RebuildLimits, NoSecondAttemptIsMadeFromACheckpointThatHasLostAChunk) {
+  RebuildingRun run(plan_with_many_stores(), 70);
+  lose_both_copies_of_a_new_chunk(run);
+  EXPECT_THAT(run.events["rebuild_failed"], testing::Each(HasSubstr("a chunk of its checkpoint are out of reach")));
+  EXPECT_THAT(run.events["rebuild_failed"], testing::Not(IsEmpty()));
+  run.checker().conclude();
+}
+
+TEST(KnownIssue, TwoLossesBeforeTheThirdCopiesCostNoRollback) {
+  RebuildingRun run(plan_with_many_stores(), 70);
+  lose_both_copies_of_a_new_chunk(run);
+  EXPECT_EQ(run.schedule().generation(), Generation{1}) << "no crew can start from the announced checkpoint";
 }
 
 TEST(RebuildLimits, AReplayMayTakeAsLongAsItGetsOn) {

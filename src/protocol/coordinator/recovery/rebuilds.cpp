@@ -492,6 +492,8 @@ void Rebuilds::avoid_path(const Member& sender, const std::string& failure) {
 
 /// Members that have not loaded, though others have, may be cut off from the stores.
 void Rebuilds::fail_for_stall(Instant now) {
+  if (context_.copy_counts.is_stranded(attempt_->plan.checkpoint))
+    return fail(now, "both stores that have a chunk of its checkpoint are out of reach", false);
   Roster loading;
   for (const Helper& helper : attempt_->helpers | std::views::values) {
     if (attempt_->order().has_in_crew(helper.member.id) && !helper.has_loaded) loading.push_back(helper.member);
