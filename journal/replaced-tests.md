@@ -853,3 +853,15 @@ None asserts nothing, though 1 above comes near. None orders its events by sleep
 | `snapshot_series_test.cpp`, `partial_observations_test.cpp`, `quarantine_test.cpp` | They follow changed signatures. | Same assertions. |
 | `test_a_traced_step...` | the default recovery again | Same assertions. No fault test. |
 | `test_slow_ticks.py`, `test_upgrades.py` (K126), `test_map_what_ifs.py`, `test_weather_messages.py`, `tests/frozen` | more launches, cases, assertions and one fixture | Only add. |
+
+## A second reader, on the tests that changed after 085fc5ab
+
+A model that wrote none of them read the difference, and ran nothing. No test was deleted. Objections 2, 3, 5, 6 and 8 of the last reading are met. These stand:
+
+| test | objection |
+| --- | --- |
+| `test_a_rebuild_waits_for_a_tick_that_is_not_yet_due` | **It is weaker.** It lost its balancer after it had failed through the product's fault, and K160's expected failure is not strict. Restore the workload, and fix the system. |
+| `test_large_sealed_tick.py` | It may stop one tick sooner than the test whose first form it keeps. |
+| the test of Ctrl-C during a rebuild | It accepts a rollback too, and nothing holds the rebuild open until the signal. So it can miss its case. |
+| `test_a_full_run_still_answers_after_a_worker_has_restarted` | Its answer's limit of 10 s has not come back. |
+| the checker of removed archives | No planted bug shows that it works. |
