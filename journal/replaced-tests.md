@@ -861,7 +861,6 @@ A model that wrote none of them read the difference, and ran nothing. No test wa
 | test | objection |
 | --- | --- |
 | `test_a_rebuild_waits_for_a_tick_that_is_not_yet_due` | **It is weaker.** It lost its balancer after it had failed through the product's fault, and K160's expected failure is not strict. Restore the workload, and fix the system. |
-| `test_large_sealed_tick.py` | It may stop one tick sooner than the test whose first form it keeps. |
 | the test of Ctrl-C during a rebuild | It accepts a rollback too, and nothing holds the rebuild open until the signal. So it can miss its case. |
 | `test_a_full_run_still_answers_after_a_worker_has_restarted` | Its answer's limit of 10 s has not come back. |
 | the checker of removed archives | No planted bug shows that it works. |
